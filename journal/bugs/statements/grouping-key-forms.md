@@ -12,9 +12,11 @@ Of about 3,000 pairs of a key and an expression over one column, 94 differed bef
 `round(n)` still missed the key `round(n, 0)`, `interval + date` missed `date + interval`, and `b = true` missed `b`. A model tester then found keys that PostgreSQL folds away.
 `BuiltInBodies` now lists the functions that PostgreSQL writes in SQL, and forms have all their constants worked out. That was checked on 1,351 further pairs, on both engines.
 
-Another model tester found that the first fix had broken windows: a whole `PARTITION BY` or `ORDER BY` key with a subquery was computed anew. `Groups.windowOver` now reads the grouping key.
+Another model tester found that the first fix had broken windows: a whole `PARTITION BY` or `ORDER BY` key with a subquery was computed anew. `Groups.windowOver` now reads the grouping key, also for one that folds to a constant.
 
 **Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called. The binder takes in no such body, and to do so would change when each is called.
+Two pairs are taken for one here and not there: `= ANY (ARRAY[4, 3])` and `IN (4, 3)` over a `bigint`, and two `EXISTS` that differ only in their select lists.
+Under `GROUP BY b, ROLLUP (b = true)`, PostgreSQL counts one row in a window's partition by `b` that has two. Here it is two.
 Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
 
 **Cost.** A query with grouping sets over expressions is restated twice as it is bound.

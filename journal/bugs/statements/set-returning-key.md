@@ -8,6 +8,8 @@ Found by a model tester of clients.
 
 **Fix.** Calls that hold subqueries are matched by their spelling, or else by their plans and aliases (`Copies`), so `t.id` and `id` are alike. So are other keys with subqueries.
 
+A model tester of that fix found two outer `WITH` queries taken for one. Only those defined inside the subqueries are now paired.
+
 **Open,** under `key-synonyms`: if such a call is only a part of an item, PostgreSQL 15 runs it again after the grouping. Here the key is read.
 
 **Test.** `cases/grouping-keys.txt`.

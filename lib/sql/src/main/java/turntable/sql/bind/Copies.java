@@ -58,6 +58,12 @@ final class Copies {
     }
     List<@Nullable Object> left = Nodes.children(one);
     List<@Nullable Object> right = Nodes.children(other);
+    // A WITH query that is defined outside both is like no other.
+    if (one instanceof Plan.SharedScan scan
+        && !forth.containsKey(scan.id())
+        && !identity(one).equals(identity(other))) {
+      return false;
+    }
     if (startsWithId(one)) {
       left.removeFirst();
       right.removeFirst();

@@ -254,10 +254,10 @@ final class Groups {
   }
 
   Expr over(Expr value) {
-    return byForm(value, asBound(value));
+    return value instanceof Expr.Reference ? asBound(value) : byForm(value, asBound(value));
   }
 
-  /** A whole key of a window is a grouping key even if it holds a subquery, unlike a mere part. */
+  /** A whole key of a window is a grouping key even if it holds a subquery, or folds away. */
   Plan.Window windowOver(Plan.Window window) {
     boolean byDistance =
         window.calls().stream()
@@ -273,8 +273,15 @@ final class Groups {
         whole.addAll(call.arguments());
       }
     }
-    whole.removeIf(value -> !keysWithSubqueries.containsValue(asKey(value)));
+    whole.removeIf(value -> !keysWithSubqueries.containsValue(asKey(value)) && !foldsAway(value));
     return (Plan.Window) Plans.mapExpressions(window, value -> over(withKeysFor(whole, value)));
+  }
+
+  private boolean foldsAway(Expr key) {
+    return groupingId != null
+        && keyIndexes.containsKey(key)
+        && !Exprs.children(key).isEmpty()
+        && Exprs.children(KeyForms.unwrapped(form(key))).isEmpty();
   }
 
   private Expr withKeysFor(List<Expr> whole, Expr value) {

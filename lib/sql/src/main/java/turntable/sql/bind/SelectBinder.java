@@ -46,6 +46,9 @@ final class SelectBinder {
     Expr having =
         select.having() == null ? null : scope.in(Clause.HAVING).condition(select.having());
     Ordering ordering = new Ordering(query, select.distinct(), select.distinctOn(), list, scope);
+    if (select.groupBy().isEmpty()) {
+      list.separateRepeatedCalls();
+    }
     Groups groups = isGrouped() ? new Groups(select, list, scope) : null;
     // A set-returning function in a key runs before the grouping, and any other after the windows.
     List<Plan.FunctionScan> early =

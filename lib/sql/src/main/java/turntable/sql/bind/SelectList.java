@@ -49,6 +49,8 @@ final class SelectList {
    */
   private final Map<Integer, Expression> withSubqueries = new TreeMap<>();
 
+  private final Map<Integer, Expression> spellings = new HashMap<>();
+
   SelectList(List<Field> items, Scope scope) {
     this.items = new ArrayList<>(items);
     this.visible = items.size();
@@ -78,10 +80,15 @@ final class SelectList {
             "target lists can have at most " + StatementLimits.MAX_COLUMNS + " entries");
       }
     }
-    SetFunctions.separateRepeats(items, single, scope);
     SelectList list = new SelectList(items, scope);
     single.forEach(list::noteSpelling);
+    list.spellings.putAll(single);
     return list;
+  }
+
+  /** To be called once no clause has yet to find its items. */
+  void separateRepeatedCalls() {
+    SetFunctions.separateRepeats(items, spellings, scope);
   }
 
   private void noteSpelling(int item, Expression written) {
