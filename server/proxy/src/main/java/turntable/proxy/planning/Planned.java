@@ -1,5 +1,6 @@
 package turntable.proxy.planning;
 
+import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -58,6 +59,9 @@ public final class Planned implements Prepared {
    * Null between runs, so that thousands of sessions do not pin plans that the cache has let go.
    */
   private @Nullable CachedPlan plan;
+
+  /** Between runs, a plan that is too long for the cache. It goes when the heap runs short. */
+  private @Nullable SoftReference<CachedPlan> spare;
 
   /** For a plan of {@link OpenInserts}: the client's own recipe, and its parameters' types. */
   record Written(Recipe recipe, List<SqlType> parameters) {}
@@ -238,9 +242,18 @@ public final class Planned implements Prepared {
   }
 
   public void releasePlan() {
-    if (recipe.form() instanceof StatementText.Plain(String cached) && PlanCache.admits(cached)) {
+    if (plan != null && recipe.form() instanceof StatementText.Plain(String bound)) {
+      spare = PlanCache.admits(bound) ? null : new SoftReference<>(plan);
       plan = null;
     }
+  }
+
+  /** Its plan, even one that it has released, if that is still there. It may be stale. */
+  @Nullable CachedPlan regainPlan() {
+    if (plan == null && spare != null) {
+      plan = spare.get();
+    }
+    return plan;
   }
 
   /** As it was last planned. */

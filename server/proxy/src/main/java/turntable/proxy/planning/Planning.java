@@ -449,7 +449,7 @@ public final class Planning {
   }
 
   private CachedPlan underKnownEntries(Planned statement) {
-    CachedPlan held = statement.plan();
+    CachedPlan held = statement.regainPlan();
     if (held == null
         || !held.scope().equals(session.scope())
         || !held.agreesWith(transaction.entries())) {

@@ -29,7 +29,7 @@ public final class PreparedStatements {
 
   private static final int BYTES_PER_STATEMENT = 200;
 
-  /** The text, its literals and its plan. */
+  /** The text and its literals. See {@link #turnTo} for its plan. */
   private static final int BYTES_PER_CHARACTER = 3;
 
   private final Map<String, Prepared> byName = new HashMap<>();
@@ -37,6 +37,7 @@ public final class PreparedStatements {
   private final Map<String, Long> times = new HashMap<>();
   private final Set<String> counted = new HashSet<>();
   private final Charge memory = MemoryAccount.ofHeap().open("this session's prepared statements");
+  private @Nullable String lastNamed;
 
   /** Keeps what a PREPARE statement made, with the text and the time of its request. */
   public void put(String name, Prepared statement, String command, long time) {
@@ -65,7 +66,18 @@ public final class PreparedStatements {
     byName.put(name, statement);
     if (!name.isEmpty()) {
       times.put(name, Session.now());
+      turnTo(name);
     }
+  }
+
+  /** A run releases its plan. So that those which never run do not pile up, only one keeps it. */
+  private void turnTo(String name) {
+    if (lastNamed != null
+        && !lastNamed.equals(name)
+        && byName.get(lastNamed) instanceof Planned earlier) {
+      earlier.releasePlan();
+    }
+    lastNamed = name;
   }
 
   private static long bytesOf(Prepared statement) {
@@ -84,6 +96,9 @@ public final class PreparedStatements {
               SqlState.INVALID_SQL_STATEMENT_NAME,
               "prepared statement \"" + name + "\" does not exist")
           .with('R', "FetchPreparedStatement");
+    }
+    if (counted.contains(name)) {
+      turnTo(name);
     }
     return statement;
   }

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import turntable.system.ProcessCluster;
@@ -54,6 +56,23 @@ class ManyLoadsTest {
   @Test
   void oneLoadOfPaddedFields() throws Exception {
     load("padded", "char(30000)", "x", 1, 270);
+  }
+
+  /** Their padded constants would not all fit. A long comment keeps a plan out of the cache. */
+  @ParameterizedTest
+  @CsvSource({"70000, true", "70000, false", "0, false"})
+  void manyPreparedStatements(int comment, boolean run) throws SQLException {
+    String prepare =
+        "PREPARE p%d (bool) AS SELECT /*%s*/ octet_length(CASE WHEN $1 THEN '%1$d'::char(2000000) END)";
+    try (Client client = new Client(cluster.connect(), "prepared_" + comment + run)) {
+      for (int i = 0; i < 250; i++) {
+        client.must(prepare.formatted(i, "x".repeat(comment)));
+        if (run) {
+          client.must("EXECUTE p" + i + " (false)");
+        }
+      }
+      assertThat(client.run("EXECUTE p0 (true)")).isEqualTo("2000000");
+    }
   }
 
   private static void load(String schema, String type, String row, int clients, int hundreds)
