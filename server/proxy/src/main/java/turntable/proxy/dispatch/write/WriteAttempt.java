@@ -207,6 +207,7 @@ final class WriteAttempt {
   }
 
   /** Reading back computes RETURNING again. */
+  @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
   private boolean canBeReadBack() {
     return !(write.statement.bound().program() instanceof Program.Write<Plan> program
         && program.returning() instanceof Plan returning
