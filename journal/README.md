@@ -130,6 +130,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Checks of the second set of fixes](runs/rules-and-losses.md)
 - [Checks of the third set of fixes](runs/waits-and-order.md)
 - [Checks of the fourth set of fixes](runs/hangs-and-disks.md)
+- [Checks of the last set of fixes](runs/last-fixes.md)
 - [Waits on five cores](runs/waits-on-five-cores.md)
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)

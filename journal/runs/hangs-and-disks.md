@@ -42,9 +42,9 @@ A drill's first figure is often about 200 ms, but its bound is 5 s.
 - `repeated-calls`, `draws-by-step` and the order of triggers within one `WITH` were not fixed. PostgreSQL's manual leaves them open, so they moved to the documented differences, and four cases no longer compare them.
 - `aLostDriverCostsOnlyTime` accepts `40001` after 7 s, since a job may no longer wait a minute. `SparkClusterTest` keeps the former limit for executors, and `SparkWaitsTest` has the real one.
 - The drill of a lossy zone is an expected failure again, so nothing enforces its 200 ms. It has since been [narrowed to stalls](../bugs/waits/heir-in-a-lossy-zone.md).
-- `LongLoopTest` lacks the former case's engine B, comparison with PostgreSQL and earlier writes. They should be put back.
+- `LongLoopTest` lacks the former case's engine B, comparison with PostgreSQL and earlier writes. They were [put back later](last-fixes.md).
 - The last figure of the round trips was raised after a failure, with no cause traced. A model reviewer judged that, and the lossy drill, to break the rule for failing tests. It has since been [traced](../bugs/checks/raised-round-trips.md).
-- A case of `partition-locks.txt` is open again, with a `lock_timeout` of 100 ms in place of 2 s. The replay that is left out has no open case of its own.
+- A case of `partition-locks.txt` is open again, with a `lock_timeout` of 100 ms in place of 2 s. The replay that is left out got an open case of its own later.
 
 Model reviewers found the other changes as strict as before. The tests of `check --from` and of larger bounds for the past went with those changes.
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ import turntable.net.Transport;
 @Command(name = "catalog", description = "Change the catalog's members.")
 final class CatalogCommand {
   private static final Duration MAX_WAIT = Duration.ofMinutes(2);
+  private static final Duration START_WAIT = Duration.ofSeconds(20);
 
   @Command(
       name = "create",
@@ -39,7 +41,16 @@ final class CatalogCommand {
   int add(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
     Address member = addressOf(name, where.directory().description());
-    return administer(where, catalog -> catalog.addMember(member, Deadline.after(MAX_WAIT)));
+    return administer(
+        where,
+        catalog -> {
+          // A node that is starting listens before it answers.
+          Deadline started = Deadline.after(START_WAIT);
+          while (!Transport.await(catalog.answers(member, started)) && !started.passed()) {
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+          }
+          return catalog.addMember(member, Deadline.after(MAX_WAIT));
+        });
   }
 
   @Command(

@@ -53,11 +53,11 @@ class CarriedStateTest {
         Arguments.of(TemporarySchema.class, "name", "services processId"),
         Arguments.of(Settings.class, "initial sources declared committed", "state reported"),
         Arguments.of(NamedStatements.class, "statements portals", ""),
-        Arguments.of(PreparedStatements.class, "byName commands times", "counted memory"),
+        Arguments.of(PreparedStatements.class, "byName commands times", "counted memory lastNamed"),
         Arguments.of(
             Planned.class,
             "text recipe literals query tableIds boundParameters fields written prepared described",
-            "plan resultOpen invalid callsRoutines"),
+            "plan spare resultOpen invalid callsRoutines"),
         Arguments.of(Portals.class, "byName", "memory bytes opened openedBeforeTransaction"),
         Arguments.of(
             Portal.class,

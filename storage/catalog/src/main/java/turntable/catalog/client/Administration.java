@@ -150,14 +150,20 @@ public final class Administration {
    * settings.
    */
   public CompletableFuture<Method.Nothing> addMember(Address member, Deadline deadline) {
-    return describe(List.of(member), deadline)
+    return answers(member, deadline)
         .thenCompose(found ->
-            found.isEmpty() || !found.getFirst().standing().address().equals(member)
+            !found
                 ? refuse(
                     "no catalog node answers as "
                         + member
                         + "; start it first, on an empty directory")
                 : change(member, true, deadline));
+  }
+
+  public CompletableFuture<Boolean> answers(Address member, Deadline deadline) {
+    return describe(List.of(member), deadline)
+        .thenApply(
+            found -> found.stream().anyMatch(each -> each.standing().address().equals(member)));
   }
 
   public CompletableFuture<Method.Nothing> removeMember(Address member, Deadline deadline) {

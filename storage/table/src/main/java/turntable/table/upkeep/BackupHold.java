@@ -6,6 +6,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import turntable.catalog.api.Catalog;
+import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.table.TableHistory;
 
@@ -21,12 +22,15 @@ public final class BackupHold implements AutoCloseable {
   private static final Duration BEAT = Duration.ofSeconds(5);
   private static final Duration QUIET = Duration.ofSeconds(60);
 
+  /** A command that has just started needs seconds to connect on a busy machine. */
+  private static final Duration FIRST_WAIT = Duration.ofSeconds(45);
+
   private final ScheduledExecutorService beats =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
   /** The hold is in force when this returns. */
   public BackupHold(Catalog catalog) {
-    Transport.await(catalog.reserve(COUNTER, 1, TableHistory.deadline()));
+    Transport.await(catalog.reserve(COUNTER, 1, Deadline.after(FIRST_WAIT)));
     var _ =
         beats.scheduleWithFixedDelay(
             () -> {
