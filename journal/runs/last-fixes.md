@@ -30,13 +30,14 @@ The steps of first-move.md held from the archive, against PostgreSQL 15.20 and 1
 | --- | --- |
 | CI on bec390c9, 21 minutes beside other work | A lint warning, [a command sent to a frozen controller](../bugs/subscriptions/command-to-a-frozen-controller.md), and [a wrong trap](../bugs/checks/lost-answer-trap.md) |
 | The newest fault tests, three times on overloaded cores | [`catalog add` and `backup`](../bugs/storage/commands-on-a-busy-machine.md) |
-| CI on ab9c79de, stopped early | `CarriedStateTest` lacked two new fields. `ScriptsTest`, `InterleavingsTest` and `GeneratedViewsTest` each got a `40001`, and both of `FaultsTest` failed. |
+| CI on ab9c79de, stopped early | A lint warning, and two new fields that `CarriedStateTest` lacked. `ScriptsTest`, `InterleavingsTest`, `GeneratedViewsTest`, `LargeWritesTest` and `MigrationTest` each had a refusal. In `FaultsTest` one cluster stalled for 34 s, and a login to the other timed out. Four drills ran out of real time. |
 
-In that last run the host withheld a third of the processor time when it was measured, and shared cases ran on the cores that CI keeps quiet. Its five timing failures were not traced further.
+In that last run the host withheld a third of the processor time when it was measured, and shared cases ran on the cores that CI keeps quiet. Its eleven timing failures were not traced further. The simulation now runs after the other jobs; no limit was changed.
 A model reviewer found one changed test weaker, the wrong trap's, which now repeats its write until an answer is held. No one has read that repair, or [the trace of the round trips](../bugs/checks/raised-round-trips.md).
 
 ## Not checked
 
+- No full CI had passed when this was written. The promise check was not repeated after the last fix, and the demo was not run in a fresh clone.
 - No tester has tried what came after d6b83248: Spark's draws, long prepared statements, the repairs of three regressions in grouping keys, and the two commands.
 - The whole replay, the recording of PostgreSQL's answers, and the shared cases of earlier releases were not run.
 - Not seen to fail: `AttendanceTest`, `ElectionsTest`, `SilentProxyTest` in its final form, and the tests of `catalog remove`, a frozen proxy's commands and a proxy's hung disk. A foreground `up` with a missing executor has no test.

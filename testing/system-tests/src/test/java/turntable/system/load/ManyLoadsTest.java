@@ -62,11 +62,11 @@ class ManyLoadsTest {
   @ParameterizedTest
   @CsvSource({"70000, true", "70000, false", "0, false"})
   void manyPreparedStatements(int comment, boolean run) throws SQLException {
-    String prepare =
-        "PREPARE p%d (bool) AS SELECT /*%s*/ octet_length(CASE WHEN $1 THEN '%1$d'::char(2000000) END)";
     try (Client client = new Client(cluster.connect(), "prepared_" + comment + run)) {
       for (int i = 0; i < 250; i++) {
-        client.must(prepare.formatted(i, "x".repeat(comment)));
+        client.must(
+            "PREPARE p%d (bool) AS SELECT /*%s*/ octet_length(CASE WHEN $1 THEN '%d'::char(2000000) END)"
+                .formatted(i, "x".repeat(comment), i));
         if (run) {
           client.must("EXECUTE p" + i + " (false)");
         }
