@@ -33,6 +33,7 @@ The steps of first-move.md held from the archive, against PostgreSQL 15.20 and 1
 | CI on ab9c79de, stopped early | A lint warning, and two new fields that `CarriedStateTest` lacked. `ScriptsTest`, `InterleavingsTest`, `GeneratedViewsTest`, `LargeWritesTest` and `MigrationTest` each had a refusal. In `FaultsTest` one cluster stalled for 34 s, and a login to the other timed out. Four drills ran out of real time. |
 
 In that last run the host withheld a third of the processor time when it was measured, and shared cases ran on the cores that CI keeps quiet. Its eleven timing failures were not traced further. The simulation now runs after the other jobs; no limit was changed.
+CI on ace41d19 was stopped early too, with a fifth of the processor time withheld and two clusters left from the run before. It failed on that lint warning, both of `FaultsTest`, one of `MigrationTest` and the four drills. A regression is not ruled out.
 A model reviewer found one changed test weaker, the wrong trap's, which now repeats its write until an answer is held. No one has read that repair, or [the trace of the round trips](../bugs/checks/raised-round-trips.md).
 
 ## Not checked
