@@ -47,6 +47,6 @@ A model reviewer found one changed test weaker, the wrong trap's, which now repe
 ## Leads
 
 - With mixed versions these cases differed: `single-calls` 7, `statement-frames` 8, `rows-before-failure` 11, `waiting-rows` 5 and `bound-calls` 4, which gave `XX000`.
-- `t a JOIN t b USING (v) WHERE nextval('s') = 2 * a.id - 1` gave one row on A, where five were expected. `PARTITION BY b` beside the key `b = true` differs from PostgreSQL.
+- `t a JOIN t b USING (v) WHERE nextval('s') = 2 * a.id - 1` and `PARTITION BY b` beside the key `b = true` have since been reproduced: see [`draws-in-joins`](../bugs/statements/draws-in-joins.md) and [`key-synonyms`](../bugs/statements/grouping-key-forms.md).
 - `ON UPDATE CASCADE` with triggers took 10 to 21 s for 300 parents. A subscription fell behind at 700 changes a second to a table with no key.
 - A command can lose a healthy connection if its probes meet another, frozen proxy for a minute.

@@ -14,9 +14,15 @@ Of about 3,000 pairs of a key and an expression over one column, 94 differed bef
 
 Another model tester found that the first fix had broken windows: a whole `PARTITION BY` or `ORDER BY` key with a subquery was computed anew. `Groups.windowOver` now reads the grouping key, also for one that folds to a constant.
 
+The same tester found a regression: two `EXISTS` that differed only in their select lists were one key, since their plans drop those lists. So were a comma and `CROSS JOIN`, and `NATURAL` and `USING`.
+`Copies` now compares the dropped lists and the written shape of each `FROM` too. Of 2,976 queries over pairs of subqueries, 828 differed before and none do now, on either engine.
+
+`= ANY (ARRAY[4, 3])` is no longer the key `IN (4, 3)` over a `bigint`. Of two keys with one form, `PARTITION BY` now reads the one that it names, and not the first.
+Of 4,928 queries over such pairs, most with windows, 736 differed before and 384 do now. Sixteen of those had agreed by chance, where PostgreSQL splits a partition as below.
+
 **Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called. The binder takes in no such body, and to do so would change when each is called.
-Two pairs are taken for one here and not there: `= ANY (ARRAY[4, 3])` and `IN (4, 3)` over a `bigint`, and two `EXISTS` that differ only in their select lists.
 Under `GROUP BY b, ROLLUP (b = true)`, PostgreSQL counts one row in a window's partition by `b` that has two. Here it is two.
+It sorts by the first of the two keys and then looks for changes in the other, so its answer depends on the order of its hash table. A window's plain argument `b` reads that first key too.
 Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
 
 **Cost.** A query with grouping sets over expressions is restated twice as it is bound.

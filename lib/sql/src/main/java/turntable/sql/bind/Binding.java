@@ -57,6 +57,10 @@ final class Binding {
 
   private final Map<NamedType.Row, List<Column>> rowFields = new HashMap<>();
   private final IdentityHashMap<Expr, Expr> untypedFields = new IdentityHashMap<>(0);
+
+  /** The query of each EXISTS, with the select list that its plan lacks. Inner ones come first. */
+  private final List<Plan> testedQueries = new ArrayList<>(0);
+
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable LockingSubquery lockingSubquery;
   private Query.@Nullable With stepsWith;
@@ -167,6 +171,19 @@ final class Binding {
 
   KeyForms forms() {
     return forms;
+  }
+
+  void noteTested(Plan query) {
+    testedQueries.add(query);
+  }
+
+  int testedCount() {
+    return testedQueries.size();
+  }
+
+  /** Those noted since there were {@code count}. */
+  List<Plan> testedSince(int count) {
+    return List.copyOf(testedQueries.subList(count, testedQueries.size()));
   }
 
   @Nullable LockingSubquery lockingSubquery() {

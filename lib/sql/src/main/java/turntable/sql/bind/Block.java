@@ -48,10 +48,10 @@ final class Block {
   /** Each subquery with what was written for it, in the order of binding. */
   private final List<Copies.Bound<Expr>> subqueries = new ArrayList<>();
 
-  Expr noteSubquery(Expr bound, Object written) {
+  Expr noteSubquery(Expr bound, Object written, List<Plan> tested) {
     subqueries.add(
         new Copies.Bound<>(
-            bound, List.of(bound.getClass(), written), () -> Exprs.freeColumns(bound)));
+            bound, List.of(bound.getClass(), written), tested, () -> Exprs.freeColumns(bound)));
     return bound;
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -473,23 +474,30 @@ final class ComparisonBinder {
       return CallBinder.apply(
           binding, Functions.quantified(operator, quantified.all()), List.of(value, array));
     }
+    SqlType type = meetingType(binding, comparison, value.type(), element);
+    UnaryOperator<Expr> noted =
+        INTEGERS.contains(element.kind())
+                && INTEGERS.contains(type.kind())
+                && type.kind() != element.kind()
+            ? binding.forms()::overNarrowArray
+            : UnaryOperator.identity();
     if (comparison == Comparison.EQUAL
         && !quantified.all()
         && array instanceof Expr.Call(var function, var elements)
         && function.name().equals("array")
         && !elements.getFirst().type().array()) {
-      return inList(binding, value, elements, element);
+      return noted.apply(inList(binding, value, elements, element));
     }
-    SqlType type = meetingType(binding, comparison, value.type(), element);
     if (type.array()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
           "could not find array type for data type " + Coercions.name(type));
     }
-    return new Expr.CompareArray(
-        comparison,
-        quantified.all(),
-        operand(binding, value, type),
-        operand(binding, array, type.asArray()));
+    return noted.apply(
+        new Expr.CompareArray(
+            comparison,
+            quantified.all(),
+            operand(binding, value, type),
+            operand(binding, array, type.asArray())));
   }
 }

@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Nodes;
+import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
 
 /**
@@ -19,17 +22,37 @@ import turntable.sql.syntax.Spelling;
  * subquery numbers its own columns and WITH queries anew, so those are paired as they are met.
  */
 final class Copies {
-  /** An expression or a plan, with its syntax and the columns that it takes from outside. */
-  record Bound<T>(T value, Object written, Supplier<Set<Column>> outer) {
+  /**
+   * An expression or a plan, with its syntax and the columns that it takes from outside.
+   *
+   * @param tested the whole query of each EXISTS in it, inner ones first
+   */
+  record Bound<T>(T value, Object written, List<Plan> tested, Supplier<Set<Column>> outer) {
     boolean isCopyOf(Bound<T> other) {
       return Spelling.same(written, other.written)
           || (outer.get().equals(other.outer.get())
-              && new Copies(outer.get()).match(value, other.value)
-              && aliases().equals(other.aliases()));
+              && new Copies(outer.get()).matchWhole(this, other)
+              && outline().equals(other.outline()));
     }
 
-    private List<FromItem.Alias> aliases() {
-      return Nodes.all(FromItem.Alias.class, written).toList();
+    /** What PostgreSQL tells apart, though it leaves no trace in a plan. */
+    private List<Object> outline() {
+      return Spelling.parts(written).stream()
+          .<Object>flatMap(part ->
+              switch (part) {
+                case FromItem.Alias alias -> Stream.of(alias);
+                case FromItem.Named table -> Stream.of(table.name().only());
+                case FromItem.Joined join ->
+                    Stream.of(List.of(join.natural(), join.using(), join.on() == null));
+                case Query.Select select ->
+                    Stream.of(
+                        List.of(
+                            select.from().size(),
+                            select.groupBy().isEmpty(),
+                            select.windows().size()));
+                default -> Stream.empty();
+              })
+          .toList();
     }
   }
 
@@ -43,6 +66,19 @@ final class Copies {
   private boolean pair(Object one, Object other) {
     return forth.computeIfAbsent(one, _ -> other).equals(other)
         && back.computeIfAbsent(other, _ -> one).equals(one);
+  }
+
+  private boolean matchWhole(Bound<?> one, Bound<?> other) {
+    boolean same = match(one.value, other.value) && one.tested.size() == other.tested.size();
+    for (int i = one.tested.size() - 1; same && i >= 0; i--) {
+      Plan query = one.tested.get(i);
+      // Its select list may be all that reads some outer column.
+      same =
+          Plans.freeColumns(query).stream()
+                  .allMatch(column -> forth.containsKey(column) || pair(column, column))
+              && match(query, other.tested.get(i));
+    }
+    return same;
   }
 
   private boolean match(@Nullable Object one, @Nullable Object other) {

@@ -274,7 +274,17 @@ final class Groups {
       }
     }
     whole.removeIf(value -> !keysWithSubqueries.containsValue(asKey(value)) && !foldsAway(value));
-    return (Plan.Window) Plans.mapExpressions(window, value -> over(withKeysFor(whole, value)));
+    Plan.Window restated =
+        (Plan.Window) Plans.mapExpressions(window, value -> over(withKeysFor(whole, value)));
+    List<Expr> partition = new ArrayList<>(restated.partition());
+    for (int i = 0; i < partition.size(); i++) {
+      // Of several keys with one form, rows are parted by the one that is named.
+      Integer named = keyWrittenAs(window.partition().get(i));
+      if (named != null && !Exprs.children(window.partition().get(i)).isEmpty()) {
+        partition.set(i, new Expr.Reference(keys.get(named).column()));
+      }
+    }
+    return new Plan.Window(restated.input(), partition, restated.order(), restated.calls());
   }
 
   private boolean foldsAway(Expr key) {

@@ -27,7 +27,8 @@ final class KeyForms {
   private enum Mark {
     OWN,
     CASE_TEST,
-    LIST
+    LIST,
+    NARROW_ARRAY
   }
 
   private final Binding binding;
@@ -63,6 +64,12 @@ final class KeyForms {
   Expr writtenAsList(Expr list) {
     marks.put(list, Mark.LIST);
     return list;
+  }
+
+  /** Notes a test of an array whose integers PostgreSQL does not widen, as it does those of IN. */
+  Expr overNarrowArray(Expr test) {
+    marks.put(test, Mark.NARROW_ARRAY);
+    return test;
   }
 
   /** In a form, each of the binder's own nodes is wrapped, so that it equals only another such. */
@@ -119,8 +126,10 @@ final class KeyForms {
                 elements.stream()
                     .<Expr>map(each -> new Expr.Constant(each, type.element()))
                     .toList());
-        yield all ? negated(list) : list;
+        Expr test = mark == Mark.NARROW_ARRAY ? wrapped(list) : list;
+        yield all ? negated(test) : test;
       }
+      case Expr.InList list when mark == Mark.NARROW_ARRAY -> wrapped(list);
       case Expr.InList list when mark == Mark.LIST -> oneByOne(list);
       case Expr.Call call when !(call.function().body() instanceof RoutineCall) -> call(call);
       default -> node;
@@ -187,7 +196,7 @@ final class KeyForms {
       default ->
           switch (unwrapped(form)) {
             case Expr.Not(var test) -> inside(inside(test));
-            case Expr.IsNull _ -> opposite(form);
+            case Expr.IsNull _, Expr.InList _ -> opposite(form);
             case Expr.Compare(var how, var left, var right) when form instanceof Expr.Call ->
                 wrapped(new Expr.Compare(how.negated(), left, right));
             default -> new Expr.Not(form);

@@ -43,24 +43,23 @@ final class SetFunctions {
    * rows.
    */
   static Expr inSelectList(FunctionCall call, Scope scope) {
-    return inSelectList(
-        () ->
-            firstLike(
-                call, scan(CallBinder.name(call), arguments(call, scope), scope.binding()), scope),
-        scope);
+    return inSelectList(() -> firstLike(call, scope), scope);
   }
 
   /**
    * Two bindings of a subquery are never equal, so a call that holds one gives way to its first
    * copy.
    */
-  private static Plan.FunctionScan firstLike(
-      FunctionCall call, Plan.FunctionScan made, Scope scope) {
+  private static Plan.FunctionScan firstLike(FunctionCall call, Scope scope) {
+    Binding binding = scope.binding();
+    int before = binding.testedCount();
+    Plan.FunctionScan made = scan(CallBinder.name(call), arguments(call, scope), binding);
     if (!Plans.anyExpression(made, node -> Exprs.subquery(node) != null)) {
       return made;
     }
     Block block = scope.block();
-    var bound = new Copies.Bound<>(made, call, () -> Plans.freeColumns(made));
+    var bound =
+        new Copies.Bound<>(made, call, binding.testedSince(before), () -> Plans.freeColumns(made));
     if (scope.clause() == Clause.GROUP_BY
         || made.arguments().stream().noneMatch(Repeated::wouldShow)) {
       for (Copies.Bound<Plan.FunctionScan> known : block.writtenSetFunctions) {

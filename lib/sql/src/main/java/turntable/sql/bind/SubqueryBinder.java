@@ -39,16 +39,23 @@ final class SubqueryBinder {
 
   /** The select list is checked but never computed, so it raises no error. */
   static Expr exists(Query query, Scope scope) {
+    int before = scope.binding().testedCount();
     Plan plan = query(query, scope);
+    scope.binding().noteTested(plan);
     Plan rows =
         plan instanceof Plan.Project last
             ? scope.binding().project(last.input(), List.of(new Field("found", Exprs.TRUE)))
             : plan;
-    return scope.block().noteSubquery(new Expr.Exists(rows), query);
+    return noted(new Expr.Exists(rows), query, before, scope);
+  }
+
+  private static Expr noted(Expr bound, Object written, int testedBefore, Scope scope) {
+    return scope.block().noteSubquery(bound, written, scope.binding().testedSince(testedBefore));
   }
 
   static Expr scalar(Query query, Scope scope) {
-    return scope.block().noteSubquery(scalar(oneColumn(query, scope)), query);
+    int before = scope.binding().testedCount();
+    return noted(scalar(oneColumn(query, scope)), query, before, scope);
   }
 
   static Expr scalar(Plan plan) {
@@ -75,12 +82,13 @@ final class SubqueryBinder {
   }
 
   static Expr array(Query query, Scope scope) {
+    int before = scope.binding().testedCount();
     Plan plan = oneColumn(query, scope);
     if (plan.output().getFirst().type().array()) {
       throw SqlException.unsupported("an array of several dimensions");
     }
     Expr array =
-        scope.block().noteSubquery(scalar(collect(plan, scope.binding())), List.of("ARRAY", query));
+        noted(scalar(collect(plan, scope.binding())), List.of("ARRAY", query), before, scope);
     return new Expr.Coalesce(
         List.of(array, new Expr.Constant(List.of(), array.type())), array.type());
   }
@@ -126,7 +134,8 @@ final class SubqueryBinder {
   }
 
   static Expr quantified(Expression.QuantifiedQuery quantified, Scope scope) {
-    return scope.block().noteSubquery(compareEach(quantified, scope), quantified);
+    int before = scope.binding().testedCount();
+    return noted(compareEach(quantified, scope), quantified, before, scope);
   }
 
   private static Expr compareEach(Expression.QuantifiedQuery quantified, Scope scope) {
