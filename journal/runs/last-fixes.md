@@ -42,7 +42,6 @@ A model reviewer found one changed test weaker, the wrong trap's, which now repe
 - No tester has tried what came after d6b83248: Spark's draws, long prepared statements, the repairs of three regressions in grouping keys, and the two commands.
 - The whole replay, the recording of PostgreSQL's answers, and the shared cases of earlier releases were not run.
 - Not seen to fail: `AttendanceTest`, `ElectionsTest`, `SilentProxyTest` in its final form, and the tests of `catalog remove`, a frozen proxy's commands and a proxy's hung disk. A foreground `up` with a missing executor has no test.
-- `index-starves` and `restart-holds-jobs` have had no attempt.
 
 ## Leads
 

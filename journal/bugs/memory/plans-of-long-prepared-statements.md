@@ -10,7 +10,8 @@ when the session prepares the next, or names a counted one. A higher charge was 
 
 **Cost.** A proxy that is short of memory binds long statements again.
 
-**Not covered.** A prepared command that is no query or write keeps its syntax tree, at the same charge.
+**Open,** as `uncounted-commands`. A prepared command that is no query or write keeps its syntax tree, at the same charge. No fix was tried.
+A `CREATE TABLE AS` of 20,000 rows is charged 240 kB for at least 640, so `PreparedStatementsTest` is expected to fail.
 
 **Test.** `ManyLoadsTest.manyPreparedStatements`. A first form with long `VALUES` lists also ended the proxy, but took minutes.
 

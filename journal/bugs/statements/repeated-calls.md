@@ -9,6 +9,7 @@ Found by model testers of stored code, and by counting calls beside PostgreSQL.
 **Fix.** Every routine is called row by row (`Pace`). A query with effects that is read bit by bit finds its rows in the proxy. An engine gives a routine the rows before an error. Loops with effects fetch as PostgreSQL's do.
 
 **Cost.** In a procedure or a `DO`, a loop that draws or locks makes a round trip for each row: 0.5 to 4.5 ms on an overloaded machine. A model tester's loop over 3,000 draws went from 0.1 to 13.6 s.
+That is open, as `slow-loops`. `LongLoopTest.aLoopDrawsForSeveralRowsInOneRoundTrip` counts the draws, and is expected to fail.
 
 A loop whose `LIMIT` fits in its first fetch has no cursor. With one, a worker that had waited took two round trips for each of 19,000 rows that had dropped out, and passed its 30 s in the replay through a function.
 

@@ -60,21 +60,6 @@ final class IndexCommand {
   private static final int MAX_ROUNDS = 20;
   private static final Duration SHORT_ROUND = Duration.ofMillis(50);
 
-  /**
-   * Writers queue behind a wait for the table's lock. So CONCURRENTLY waits this long, every second
-   * time twice as long, and so on, and then lets them pass for much longer.
-   */
-  private static final int FIRST_WAIT_MILLIS = 40;
-
-  private static final int MAX_DOUBLINGS = 5;
-  private static final int PAUSE_PER_WAIT = 5;
-
-  /**
-   * Unless a client keeps the lock, all this is a wait. After so long it waits its longest, in
-   * which any other holder ends.
-   */
-  private static final Duration LONGEST_YIELDING = Duration.ofSeconds(2);
-
   private static final Duration PAUSE_SLICE = Duration.ofMillis(20);
   private static final int WITHDRAW_WAIT_MILLIS = 200;
 
@@ -267,13 +252,10 @@ final class IndexCommand {
     Cancellation cancellation = session.cancellation();
     long since = System.nanoTime();
     Reruns reruns = new Reruns();
-    long unexcusedSince = since;
-    boolean pressed = false;
-    for (int attempt = 1; ; attempt++) {
+    Yielding yielding = new Yielding(System::nanoTime);
+    while (true) {
       long began = System.nanoTime();
-      int doublings = pressed ? MAX_DOUBLINGS : Integer.numberOfTrailingZeros(attempt);
-      int wait = FIRST_WAIT_MILLIS << Math.min(doublings, MAX_DOUBLINGS);
-      cancellation.limitLockWaits(concurrently ? wait : 0);
+      cancellation.limitLockWaits(concurrently ? yielding.nextWaitMillis() : 0);
       try {
         attempts.begin();
         SessionWorkspace workspace = schema.workspace(List.of(), call, tableMode);
@@ -308,14 +290,11 @@ final class IndexCommand {
         }
         transaction.discardWork();
         if (RetryBudget.current().wasExcusedSince(began)) {
-          pause(Duration.ofMillis((long) PAUSE_PER_WAIT * wait), since);
-          unexcusedSince = System.nanoTime();
-          pressed = false;
+          yielding.afterKeptLock(length -> pause(length, since));
         } else {
           try (RetryBudget _ = RetryBudget.resume()) {
-            pause(Duration.ofMillis((long) PAUSE_PER_WAIT * FIRST_WAIT_MILLIS), since);
+            yielding.afterMovingQueue(length -> pause(length, since));
           }
-          pressed = System.nanoTime() - unexcusedSince > LONGEST_YIELDING.toNanos();
         }
       } finally {
         cancellation.limitLockWaits(0);

@@ -2,15 +2,25 @@ package turntable.system.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
 import turntable.system.ToleratesPauses;
+import turntable.system.indexes.InterceptingTransport;
 
 /** Each row takes a round trip, which on a busy machine adds up to more than a case may take. */
 @ToleratesPauses
@@ -33,6 +43,34 @@ class LongLoopTest {
             .isEqualTo(expected);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-loops", withExceptions = AssertionError.class)
+  void aLoopDrawsForSeveralRowsInOneRoundTrip(@TempDir Path root) throws SQLException {
+    AtomicInteger draws = new AtomicInteger();
+    try (EmbeddedCluster cluster =
+            new EmbeddedCluster(root, (_, network) -> countingDraws(network, draws));
+        Connection connection = cluster.connect();
+        Statement sql = connection.createStatement()) {
+      sql.execute("CREATE SEQUENCE s");
+      sql.execute(
+          "DO $$DECLARE r record; BEGIN FOR r IN SELECT nextval('s') FROM generate_series(1, 100) LOOP NULL; END LOOP; END$$");
+      assertThat(draws).hasValueLessThan(100);
+    }
+  }
+
+  private static Transport countingDraws(Transport network, AtomicInteger draws) {
+    return new InterceptingTransport(network) {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          Address to, Method<Q, R> method, Q request, Deadline deadline) {
+        if (method.name().equals("catalog.ask") && request.toString().contains("=Draw[")) {
+          draws.incrementAndGet();
+        }
+        return network.call(to, method, request, deadline);
+      }
+    };
   }
 
   private static String rowsLocked(Server server, String route) throws SQLException {

@@ -1,0 +1,50 @@
+package turntable.proxy.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.RecordComponent;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.sql.memory.MemoryAccount;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.Statement;
+
+/** It reads the whole process's account. */
+@Isolated
+class PreparedStatementsTest {
+  /** A header and one field, after alignment. */
+  private static final long LEAST_OBJECT_BYTES = 16;
+
+  @Test
+  @ExpectedToFail(value = "uncounted-commands", withExceptions = AssertionError.class)
+  void aCommandIsChargedForItsSyntaxTree() throws ReflectiveOperationException {
+    String text = "CREATE TABLE t AS VALUES " + "(1),".repeat(20_000) + "(1)";
+    Statement tree = Parser.parseStatement(text);
+    Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+    gather(tree, objects);
+
+    PreparedStatements statements = new PreparedStatements();
+    long before = MemoryAccount.ofHeap().used();
+    statements.put("p", new Prepared.Utility(text, tree, List.of()));
+    long charged = MemoryAccount.ofHeap().used() - before;
+    statements.discard();
+    assertThat(charged).isGreaterThanOrEqualTo(LEAST_OBJECT_BYTES * objects.size());
+  }
+
+  private static void gather(Object node, Set<Object> objects) throws ReflectiveOperationException {
+    if (node instanceof List<?> list && objects.add(list)) {
+      for (Object element : list) {
+        gather(element, objects);
+      }
+    } else if (node instanceof Record && objects.add(node)) {
+      for (RecordComponent part : node.getClass().getRecordComponents()) {
+        gather(part.getAccessor().invoke(node), objects);
+      }
+    }
+  }
+}
