@@ -20,7 +20,9 @@ The same tester found a regression: two `EXISTS` that differed only in their sel
 `= ANY (ARRAY[4, 3])` is no longer the key `IN (4, 3)` over a `bigint`. Of two keys with one form, `PARTITION BY` now reads the one that it names, and not the first.
 Of 4,928 queries over such pairs, most with windows, 736 differed before and 384 do now. Sixteen of those had agreed by chance, where PostgreSQL splits a partition as below.
 
-**Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called. The binder takes in no such body, and to do so would change when each is called.
+**Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called.
+A try bound such bodies in `KeyForms`. It mended 30 of the 56 pairs that differ among 169, but not nested or polymorphic calls. It also broke an upgrade: once the key replaces a query's only call, the proxy
+sends the query whole, and an engine of fd38b102 still finds the call and answers `0A000`. It was taken back. A fix needs the engines to be told which rules a read was bound by.
 Under `GROUP BY b, ROLLUP (b = true)`, PostgreSQL counts one row in a window's partition by `b` that has two. Here it is two.
 It sorts by the first of the two keys and then looks for changes in the other, so its answer depends on the order of its hash table. A window's plain argument `b` reads that first key too.
 Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
