@@ -3,6 +3,7 @@ package turntable.system.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,7 +40,8 @@ class FaultsTest {
   }
 
   private static String run(Path directory, String... faults) {
-    return Shell.run(
+    Shell.Result result =
+        Shell.run(
             // On few cores, thirteen optimising compilers would leave little for the nodes.
             Map.of("TURNTABLE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"),
             ProcessCluster.command(
@@ -61,7 +63,11 @@ class FaultsTest {
                 "--dir",
                 directory.resolve("cluster").toString(),
                 "--history",
-                directory.resolve("history").toString()))
-        .checked();
+                directory.resolve("history").toString()));
+    // First in the message, since CI shows only a few lines of it.
+    List<String> broken =
+        result.output().lines().dropWhile(line -> !line.startsWith("BROKEN")).toList();
+    assertThat(result.status()).as("%s%n%s", String.join("\n", broken), result.output()).isZero();
+    return result.output();
   }
 }

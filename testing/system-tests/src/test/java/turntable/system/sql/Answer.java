@@ -19,13 +19,19 @@ import org.postgresql.jdbc.PgResultSet;
 record Answer(String state, String head, List<String> rows) {
   static final String NULL = "\\N";
 
-  private static final int TIMEOUT_SECONDS = 60;
+  static final int TIMEOUT_SECONDS = 60;
+
   private static final int MAX_SHOWN = 400;
 
   static Answer of(Connection connection, String sql, boolean ordered) {
+    return of(connection, sql, ordered, TIMEOUT_SECONDS);
+  }
+
+  /** A timeout of zero is none. */
+  static Answer of(Connection connection, String sql, boolean ordered, int timeoutSeconds) {
     try (var statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.setQueryTimeout(TIMEOUT_SECONDS);
+      statement.setQueryTimeout(timeoutSeconds);
       return statement.execute(sql)
           ? read(statement.getResultSet(), ordered)
           : new Answer("", statement.getUpdateCount() + " rows", List.of());

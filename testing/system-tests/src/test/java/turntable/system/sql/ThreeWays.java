@@ -126,10 +126,15 @@ final class ThreeWays implements AutoCloseable {
 
   /** Runs a statement for good. A table that it creates moves to its connection's engine. */
   Result apply(String sql) {
+    return apply(sql, Answer.TIMEOUT_SECONDS);
+  }
+
+  private Result apply(String sql, int timeoutSeconds) {
     if (!sql.stripLeading().startsWith("SELECT")) {
       inProcess.forgetTables();
     }
-    Result result = compare(sql, connection -> Answer.of(connection, sql, isOrdered(sql)));
+    Result result =
+        compare(sql, connection -> Answer.of(connection, sql, isOrdered(sql), timeoutSeconds));
     Matcher created = CREATE_TABLE.matcher(sql);
     if (created.matches() && result.verdict() == Verdict.SAME && !result.expected().failed()) {
       engines.forEach((engine, connection) ->
@@ -215,7 +220,8 @@ final class ThreeWays implements AutoCloseable {
 
   void load(String fixture) throws IOException {
     for (String sql : lines(fixture)) {
-      Result result = apply(sql);
+      // A large table loads as fast as the machine allows. The test's own limit catches a hang.
+      Result result = apply(sql, 0);
       assertThat(result.states()).as(sql).containsOnly("");
     }
   }
