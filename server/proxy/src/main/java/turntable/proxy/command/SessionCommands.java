@@ -151,6 +151,10 @@ final class SessionCommands {
   private Answer discard(Statement.Discarded what, Call call) {
     if (what == Statement.Discarded.ALL) {
       Place alone = session.transaction().requireAlone("DISCARD ALL");
+      // First, since these can be refused, and a rollback undoes them.
+      session.settings().resetAll();
+      new SessionSettings(session).set(Settings.SESSION_AUTHORIZATION, null, false);
+      new SessionSettings(session).set(Settings.ROLE, null, false);
       if (session.temporary().isNeededOutside()) {
         new SchemaCommands(context).discardTemporary(call.at(alone));
       }
@@ -164,9 +168,6 @@ final class SessionCommands {
       session.channels().unlisten(null);
       context.portals().closeAll();
       context.statements().closeAll();
-      session.settings().resetAll();
-      new SessionSettings(session).set(Settings.SESSION_AUTHORIZATION, null, false);
-      new SessionSettings(session).set(Settings.ROLE, null, false);
     }
     return Answer.done("DISCARD " + what);
   }

@@ -14,6 +14,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.EmbeddedCluster;
 
 /** The locks behind foreign keys, and advisory locks, through flips and crashes. */
@@ -77,6 +80,34 @@ class LostLocksTest {
     assertThat(two.run("INSERT INTO c VALUES (1)")).isEqualTo("1 rows");
     assertThat(one.run("COMMIT")).isEqualTo("error 40001");
     assertThat(two.must("SELECT count(*) FROM p")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TYPE e AS ENUM ('a')         | ALTER TYPE e RENAME VALUE 'a' TO 'b'
+          CREATE TYPE e AS ENUM ('a')         | ALTER TYPE e RENAME TO f
+          CREATE SCHEMA renamed_once          | ALTER SCHEMA renamed_once RENAME TO renamed_twice
+          CREATE FUNCTION f() RETURNS int RETURN 1 | ALTER FUNCTION f RENAME TO g
+          """)
+  void aMigrationThatAnotherHasRunAfterACrashCannotCommit(String setUp, String change) {
+    one.must(setUp, "BEGIN", change);
+    restartEngineA();
+    two.must("BEGIN", change, "INSERT INTO c VALUES (NULL)", "COMMIT");
+    assertThat(one.run("INSERT INTO c VALUES (NULL); COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT count(*) FROM c")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "unconfirmed-holds", withExceptions = AssertionError.class)
+  void ofTwoHoldersOfANameThatBothDropItOneCommits() {
+    one.must("BEGIN", "CREATE TABLE turn (id int)");
+    restartEngineA();
+    String rest = "INSERT INTO c VALUES (NULL); DROP TABLE turn; COMMIT";
+    two.must("BEGIN", "CREATE TABLE turn (id int)", rest);
+    assertThat(one.run(rest)).isEqualTo("error 40001");
   }
 
   /** A reader's lock is at an engine only once another has wanted it. */

@@ -25,6 +25,16 @@ class SilentProxyTest extends TappedCluster {
   }
 
   @Test
+  @ExpectedToFail(value = "unconfirmed-holds", withExceptions = AssertionError.class)
+  void itsHolderOfASequenceIsNotShownARivalsRow() {
+    one.must("CREATE SEQUENCE s START 9", "BEGIN", "ALTER SEQUENCE s RESTART 3");
+    tap("proxy-1")
+        .whileFrozen(() ->
+            two.must("SET statement_timeout = '6s'", "INSERT INTO t VALUES (nextval('s'), 0)"));
+    assertThat(one.run("SELECT count(*) FROM t")).isEqualTo("error 40001");
+  }
+
+  @Test
   @ExpectedToFail(value = "paused-sessions", withExceptions = AssertionError.class)
   void theyAreNotLeftOutOfTheListOfSessions() {
     String listed =

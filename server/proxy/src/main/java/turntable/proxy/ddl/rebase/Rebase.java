@@ -170,6 +170,7 @@ public final class Rebase {
     if (slight && TableChanges.onlyIndexes((Rel) original, (Rel) other)) {
       Table both = TableChanges.withIndexesOfBoth(tableOf(original), tableOf(mine), tableOf(other));
       if (!tableOf(mine).equals(tableOf(original)) && !tableOf(other).equals(tableOf(original))) {
+        original = ((Rel) original).with(both);
         mine = ((Rel) mine).with(both);
         other = ((Rel) other).with(both);
       }
@@ -291,7 +292,8 @@ public final class Rebase {
       if (Objects.equals(mine, original)) {
         return other;
       }
-      require(Objects.equals(other, original) || Objects.equals(other, mine));
+      // Not even the same change: the second would have failed, had it not lost its lock.
+      require(Objects.equals(other, original));
       return mine;
     }
   }
