@@ -44,6 +44,11 @@ final class Literals {
     }
   }
 
+  /** The literal of the text that gave this value, if one did. */
+  static Expression.@Nullable Literal sourceOf(Expr value) {
+    return current() instanceof Literals found ? found.values.get(value) : null;
+  }
+
   /** The value need not be a literal. */
   static void noteConversion(Expr value, SqlType type) {
     if (current() instanceof Literals found

@@ -158,13 +158,13 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
 
   /** A literal that is compared at several types becomes one literal for each. */
   private <T> Bound<T> bind(T tree, BiConsumer<T, Scope> binder) {
-    Bound<T> first = bindOnce(tree, binder);
+    Bound<T> first = withoutRowCasts(bindOnce(tree, binder), binder);
     if (first.literals().values().stream().allMatch(types -> types.size() == 1)) {
       return first;
     }
     T apart =
         Nodes.map(
-            tree,
+            first.tree(),
             (node, copy) ->
                 switch (node) {
                   case Expression.Between test when hasSeveralValues(test.value(), first) ->
@@ -175,6 +175,13 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
                 });
     // The comparisons share their value's nodes until this copy.
     return bindOnce(Nodes.map(apart, (_, copy) -> copy), binder);
+  }
+
+  private <T> Bound<T> withoutRowCasts(Bound<T> written, BiConsumer<T, Scope> binder) {
+    RowNulls nulls = new RowNulls(written.tree(), written.found(), namespace);
+    T tree = Nodes.map(written.tree(), nulls::bare);
+    Bound<T> bare = nulls.isEmpty() ? null : nulls.ifTypesStay(() -> bindOnce(tree, binder));
+    return bare != null ? bare : written;
   }
 
   private <T> Bound<T> bindOnce(T tree, BiConsumer<T, Scope> binder) {

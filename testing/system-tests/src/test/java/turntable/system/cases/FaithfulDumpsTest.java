@@ -97,6 +97,17 @@ class FaithfulDumpsTest {
         CREATE FUNCTION f(c text) RETURNS int RETURN 500
         """,
         """
+        CREATE TYPE pair AS (a int); CREATE FUNCTION f(p pair DEFAULT NULL, VARIADIC c pair[] DEFAULT NULL) RETURNS int LANGUAGE sql AS 'SELECT coalesce(p.a, 7)';
+        CREATE TABLE t (n int DEFAULT f()); CREATE VIEW v AS SELECT DISTINCT n FROM t
+        """,
+        """
+        CREATE TYPE pair AS (a int, b text); CREATE FUNCTION f(x int) RETURNS pair LANGUAGE sql AS $$SELECT x, 'x'$$;
+        CREATE TABLE t (n int DEFAULT 1); CREATE FUNCTION g(x int) RETURNS pair RETURN CASE WHEN x = 2 THEN f(x) END;
+        CREATE VIEW v AS SELECT DISTINCT (CASE WHEN n = 1 THEN f(n) END).a, (g(n)).b, coalesce(NULL, f(n))::text c, ARRAY[f(n), NULL]::text d,
+          (lag(f(n), 9, NULL) OVER ())::text e, (SELECT count(p) FROM (SELECT f(n) p UNION ALL SELECT NULL) u) h,
+          (SELECT count(p) FROM (VALUES (f(n)), (NULL)) u (p)) i FROM t
+        """,
+        """
         CREATE FUNCTION f(a anycompatible, b anycompatible) RETURNS int LANGUAGE sql AS 'SELECT 3';
         CREATE TABLE t (n int DEFAULT f(1, 1.5)); CREATE VIEW v AS SELECT DISTINCT n, f(n, 1.5) a, f(n, b => 1.5) b, f('1', 2.5) c FROM t;
         CREATE FUNCTION f(a int, b numeric) RETURNS int RETURN 500; CREATE FUNCTION f(text, numeric) RETURNS int RETURN 500
@@ -112,6 +123,22 @@ class FaithfulDumpsTest {
       String rows = source.client.must(definitions, "INSERT INTO t DEFAULT VALUES", "TABLE v");
       restore(dump(source.name, "--schema-only"), copy.name);
       assertThat(copy.client.must("INSERT INTO t DEFAULT VALUES", "TABLE v")).isEqualTo(rows);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "to_json(NULL::pair)",
+        "(NULL::pair).a",
+        "pg_typeof(NULL::pair)::text",
+        "NULL::pair::text"
+      })
+  void aNullThatNeedsItsRowTypeIsRefused(String value) throws Exception {
+    try (Database source = new Database(CLUSTER, "faithful_source")) {
+      source.client.must("CREATE TYPE pair AS (a int)");
+      assertThat(source.client.run("CREATE VIEW v AS SELECT " + value + " AS x"))
+          .isEqualTo("error 0A000");
     }
   }
 
