@@ -1,6 +1,6 @@
 package turntable.proxy.planning;
 
-import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -60,8 +60,11 @@ public final class Planned implements Prepared {
    */
   private @Nullable CachedPlan plan;
 
-  /** Between runs, a plan that is too long for the cache. It goes when the heap runs short. */
-  private @Nullable SoftReference<CachedPlan> spare;
+  /**
+   * Between runs, a plan that is too long for the cache. Soft references would fill the heap with
+   * them.
+   */
+  private @Nullable WeakReference<CachedPlan> spare;
 
   /** For a plan of {@link OpenInserts}: the client's own recipe, and its parameters' types. */
   record Written(Recipe recipe, List<SqlType> parameters) {}
@@ -243,7 +246,7 @@ public final class Planned implements Prepared {
 
   public void releasePlan() {
     if (plan != null && recipe.form() instanceof StatementText.Plain(String bound)) {
-      spare = PlanCache.admits(bound) ? null : new SoftReference<>(plan);
+      spare = PlanCache.admits(bound) ? null : new WeakReference<>(plan);
       plan = null;
     }
   }

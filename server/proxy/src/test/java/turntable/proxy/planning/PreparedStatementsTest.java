@@ -10,6 +10,13 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.metadata.Entries;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.PlanCache;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.system.SystemViews;
+import turntable.sql.bind.Binder;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.parse.Parser;
 import turntable.sql.syntax.Statement;
@@ -34,6 +41,26 @@ class PreparedStatementsTest {
     long charged = MemoryAccount.ofHeap().used() - before;
     statements.discard();
     assertThat(charged).isGreaterThanOrEqualTo(LEAST_OBJECT_BYTES * objects.size());
+  }
+
+  @Test
+  void theReleasedPlanOfALongStatementGoesBeforeTheHeapIsFull() {
+    Planned statement = planned("SELECT 1 /*" + "x".repeat(100_000) + "*/");
+    statement.releasePlan();
+    System.gc();
+    assertThat(statement.regainPlan()).isNull();
+  }
+
+  private static Planned planned(String text) {
+    Scope scope = Scope.of(List.of(), null);
+    Names names = new Names(Entries.EMPTY, scope, new SystemViews(null, null), List.of());
+    CachedPlan plan =
+        new PlanCache(1 << 20)
+            .add(
+                new PlanCache.Key(text, List.of(), scope),
+                Binder.bind((Statement.Plannable) Parser.parseStatement(text), names, List.of()),
+                names);
+    return new Planned(text, Planned.Recipe.of(text, List.of()), List.of(), plan);
   }
 
   private static void gather(Object node, Set<Object> objects) throws ReflectiveOperationException {
