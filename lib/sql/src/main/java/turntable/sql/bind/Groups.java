@@ -278,13 +278,24 @@ final class Groups {
         (Plan.Window) Plans.mapExpressions(window, value -> over(withKeysFor(whole, value)));
     List<Expr> partition = new ArrayList<>(restated.partition());
     for (int i = 0; i < partition.size(); i++) {
-      // Of several keys with one form, rows are parted by the one that is named.
-      Integer named = keyWrittenAs(window.partition().get(i));
-      if (named != null && !Exprs.children(window.partition().get(i)).isEmpty()) {
-        partition.set(i, new Expr.Reference(keys.get(named).column()));
+      Expr named = keyNamedBy(window.partition().get(i));
+      if (named != null) {
+        partition.set(i, named);
       }
     }
     return new Plan.Window(restated.input(), partition, restated.order(), restated.calls());
+  }
+
+  /** Of several keys with one form, a window's rows are parted by the one that it spells. */
+  private @Nullable Expr keyNamedBy(Expr value) {
+    Integer named = Exprs.children(value).isEmpty() ? null : keyWrittenAs(value);
+    if (named == null) {
+      return null;
+    }
+    return firstListed(
+        keysOfForms.getOrDefault(form(value), List.of()).stream()
+            .filter(key -> keys.get(key).value().equals(keys.get(named).value()))
+            .toList());
   }
 
   private boolean foldsAway(Expr key) {
@@ -343,6 +354,10 @@ final class Groups {
     if (alike == null) {
       return overParts(KeyForms.unwrapped(part), this::overForm);
     }
+    return firstListed(alike);
+  }
+
+  private Expr firstListed(List<Integer> alike) {
     int key =
         keysOfItems.values().stream().filter(alike::contains).findFirst().orElse(alike.getFirst());
     return new Expr.Reference(keys.get(key).column());
