@@ -19,12 +19,15 @@ The same tester found a regression: two `EXISTS` that differed only in their sel
 
 `= ANY (ARRAY[4, 3])` is no longer the key `IN (4, 3)` over a `bigint`. Of two keys with one form, `PARTITION BY` now reads the one that it names, and not the first.
 Of 4,928 queries over such pairs, most with windows, 736 differed before and 384 do now. Sixteen of those had agreed by chance, where PostgreSQL splits a partition as below.
+At first this took the wrong one of two equal keys under `GROUP BY 2, ROLLUP (1)`. A wider comparison showed that, and it now takes the first in the select list.
 
 **Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called.
 A try bound such bodies in `KeyForms`. It mended 30 of the 56 pairs that differ among 169, but not nested or polymorphic calls. It also broke an upgrade: once the key replaces a query's only call, the proxy
 sends the query whole, and an engine of fd38b102 still finds the call and answers `0A000`. It was taken back. A fix needs the engines to be told which rules a read was bound by.
 Under `GROUP BY b, ROLLUP (b = true)`, PostgreSQL counts one row in a window's partition by `b` that has two. Here it is two.
 It sorts by the first of the two keys and then looks for changes in the other, so its answer depends on the order of its hash table. A window's plain argument `b` reads that first key too.
+A model tester of statements found that `s` and `s COLLATE "C"` are one key. `Groups` finds keys by their bound values, and those hold no collation.
+If a select list has a constant such as `1::bigint` twice, PostgreSQL takes only the named copy for the key, and here both are. A window can read the wrong one of two equal subqueries. A window over a constant key differs too. None of these has had an attempt.
 Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
 
 **Cost.** A query with grouping sets over expressions is restated twice as it is bound.

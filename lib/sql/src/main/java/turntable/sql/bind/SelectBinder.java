@@ -46,13 +46,11 @@ final class SelectBinder {
     Expr having =
         select.having() == null ? null : scope.in(Clause.HAVING).condition(select.having());
     Ordering ordering = new Ordering(query, select.distinct(), select.distinctOn(), list, scope);
-    if (select.groupBy().isEmpty()) {
-      list.separateRepeatedCalls();
-    }
     Groups groups = isGrouped() ? new Groups(select, list, scope) : null;
     // A set-returning function in a key runs before the grouping, and any other after the windows.
     List<Plan.FunctionScan> early =
         groups == null ? List.of() : SetFunctions.readBy(groups.keyValues(), block);
+    list.separateRepeatedCalls(early);
     early.forEach(scan -> block.addInputs(scan.function().name(), scan.output()));
     UnaryOperator<Expr> regroup = groups == null ? UnaryOperator.identity() : groups::over;
     if (groups != null) {

@@ -12,6 +12,7 @@ import turntable.sql.SqlState;
 import turntable.sql.StatementLimits;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ArrayOf;
 import turntable.sql.syntax.Expression.ArrayQuery;
@@ -86,9 +87,9 @@ final class SelectList {
     return list;
   }
 
-  /** To be called once no clause has yet to find its items. */
-  void separateRepeatedCalls() {
-    SetFunctions.separateRepeats(items, spellings, scope);
+  /** To be called once no clause has yet to find its items. Grouping keys stay shared. */
+  void separateRepeatedCalls(List<Plan.FunctionScan> inKeys) {
+    SetFunctions.separateRepeats(items, spellings, inKeys, scope);
   }
 
   private void noteSpelling(int item, Expression written) {

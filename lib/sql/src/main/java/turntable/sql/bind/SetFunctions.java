@@ -96,7 +96,11 @@ final class SetFunctions {
    * If each call is a whole item, PostgreSQL makes them all, even equal ones. That shows if they
    * are volatile, so those are bound again.
    */
-  static void separateRepeats(List<Field> items, Map<Integer, Expression> written, Scope scope) {
+  static void separateRepeats(
+      List<Field> items,
+      Map<Integer, Expression> written,
+      List<Plan.FunctionScan> inKeys,
+      Scope scope) {
     Block block = scope.block();
     Map<Expr, Plan.FunctionScan> calls = new HashMap<>();
     block.setFunctions.forEach(scan -> calls.put(valueOf(scan, scope), scan));
@@ -114,6 +118,7 @@ final class SetFunctions {
       Field item = items.get(i);
       Plan.FunctionScan scan = calls.get(item.value());
       if (scan != null
+          && !inKeys.contains(scan)
           && !seen.add(item.value())
           && written.get(i) instanceof FunctionCall call
           && scope.binding().isVolatile(scan)) {
