@@ -118,7 +118,8 @@ final class CallBinder {
           Range.ofFields(null, CompositeBinder.namedFields(arguments.getFirst(), binding))
               .find(name, call.position());
       if (field != null) {
-        binding.slots().note(found -> found.field(call, field));
+        Range range = scope.wholeRange(call.arguments().getFirst());
+        binding.slots().note(found -> found.field(call, field, range));
         return field.value();
       }
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Definition;
@@ -115,6 +116,15 @@ final class Resolution {
   void field(Expression written, Field field) {
     Part part = fieldOfRow(field);
     changes.put(written, copy -> part.value().apply((Expression) copy));
+  }
+
+  /** A definition's own row has no relation that could give a field an id, so it is a column. */
+  void field(Expression.FunctionCall written, Field field, @Nullable Range range) {
+    if (range != null && range.number() == ColumnId.OWN_ROW && !range.wholeRow().scalar()) {
+      column(written, requireNonNull(range.find(field.name(), 0)));
+    } else {
+      field(written, field);
+    }
   }
 
   private Part fieldOfRow(Field field) {
