@@ -101,6 +101,14 @@ class LostLocksTest {
   }
 
   @Test
+  void aTypeWhoseSchemaWasRenamedAfterACrashCannotCommit() {
+    one.must("CREATE SCHEMA staging", "BEGIN", "CREATE TYPE staging.state AS ENUM ('new')");
+    restartEngineA();
+    two.must("ALTER SCHEMA staging RENAME TO live");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+  }
+
+  @Test
   @ExpectedToFail(value = "unconfirmed-holds", withExceptions = AssertionError.class)
   void ofTwoHoldersOfANameThatBothDropItOneCommits() {
     one.must("BEGIN", "CREATE TABLE turn (id int)");

@@ -175,7 +175,7 @@ public final class LateDependents {
     Entries entries = editor.entries();
     return entries
         .ofKind(Entry.Kind.TYPE)
-        .filter(type -> !type.type().declared().isEmpty())
+        .filter(type -> !type.isComposite())
         .anyMatch(
             type -> !type.type().declared().getFirst().schema().equals(entries.schemaName(type)));
   }

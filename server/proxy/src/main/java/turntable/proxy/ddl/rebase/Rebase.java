@@ -3,6 +3,7 @@ package turntable.proxy.ddl.rebase;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ public final class Rebase {
     }
   }
 
+  private final List<EntryChange> staged;
   private final Entries then;
   private final Entries now;
 
@@ -53,13 +55,14 @@ public final class Rebase {
                     change instanceof EntryChange.Replace(Entry entry, long definedAt)
                         && entry.kind() == Entry.Kind.TABLE
                         && definedAt != 0);
+    this.staged = List.copyOf(staged);
     this.then = then;
     this.now = now;
 
-    this.types = typeChanges(staged);
+    this.types = typeChanges();
   }
 
-  private TypeChanges typeChanges(List<EntryChange> staged) {
+  private TypeChanges typeChanges() {
     boolean any =
         staged.stream()
             .anyMatch(change ->
@@ -101,8 +104,18 @@ public final class Rebase {
             && after.kind() == Entry.Kind.SCHEMA
             && before.entry().name().equals(required.name())
             && !after.entry().name().equals(required.name())
+            && !putsTypeIn(after.id())
         ? after
         : null;
+  }
+
+  /** Such a type has the schema's former name in it. */
+  private boolean putsTypeIn(long schemaId) {
+    return staged.stream()
+        .flatMap(change -> Stream.ofNullable(entryOf(change)))
+        .filter(entry -> entry.kind() == Entry.Kind.TYPE && entry.name().parent() == schemaId)
+        .map(entry -> Optional.ofNullable(then.byId(entry.id())))
+        .anyMatch(before -> before.filter(type -> type.parent() == schemaId).isEmpty());
   }
 
   public static @Nullable Entry entryOf(EntryChange change) {

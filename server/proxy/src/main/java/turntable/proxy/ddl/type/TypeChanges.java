@@ -23,6 +23,7 @@ record TypeChanges(List<TypeChange> steps) {
     then.ofKind(Entry.Kind.TYPE)
         .filter(type ->
             then.isHere(type)
+                && !type.isComposite()
                 && now.byId(type.id()) instanceof Item newer
                 && !newer.equals(type)
                 && !newer.type().equals(type.type()))

@@ -126,6 +126,7 @@ final class OlderNamespace implements Namespace {
             .filter(type ->
                 entries.isHere(type)
                     && type.name().equals(name)
+                    && !type.isComposite()
                     && type.type().declared().getFirst().schema().equals(schema))
             .findFirst()
             .map(entries::asRelation)
