@@ -11,8 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +50,6 @@ class SerializableTest extends TwoClients {
   }
 
   @ParameterizedTest
-  @Execution(ExecutionMode.CONCURRENT)
   @CsvFileSource(
       resources = "/transactions/serializable-reads.txt",
       delimiterString = " | ",
@@ -63,7 +60,6 @@ class SerializableTest extends TwoClients {
   }
 
   @ParameterizedTest
-  @Execution(ExecutionMode.CONCURRENT)
   @CsvFileSource(
       resources = "/transactions/serializable-reads.txt",
       delimiterString = " | ",
