@@ -33,3 +33,6 @@ Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a
 **Cost.** A query with grouping sets over expressions is restated twice as it is bound.
 
 **Test.** `cases/grouping-keys.txt`.
+
+A model tester of the fixes compared 1,400 windows over two spellings of one key. Letting `PARTITION BY` read the key that it names mended 34 and broke 6, and 415 differ either way.
+The change stays, since the old bug was the commoner. One of the six is an open case of `key-synonyms`.

@@ -1,9 +1,12 @@
 package turntable.sql.plan;
 
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * A typed scalar expression. Values that are compared or merged have the same form in memory and
@@ -78,7 +81,30 @@ public sealed interface Expr {
     }
   }
 
-  record Constant(@Nullable Object value, SqlType type) implements Expr {}
+  record Constant(@Nullable Object value, SqlType type) implements Expr {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Constant that
+          && type.equals(that.type)
+          && Objects.equals(content(), that.content());
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Objects.hashCode(content()) + type.hashCode();
+    }
+
+    /** An array of bytes equals only itself. */
+    private @Nullable Object content() {
+      return type.kind() == TypeKind.BYTEA && value instanceof List<?> elements
+          ? elements.stream().map(Constant::wrapped).toList()
+          : wrapped(value);
+    }
+
+    private static @Nullable Object wrapped(@Nullable Object part) {
+      return part instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : part;
+    }
+  }
 
   /** A statement parameter, counted from zero. */
   record Parameter(int index, SqlType type) implements Expr {}
