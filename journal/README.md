@@ -131,6 +131,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Checks of the third set of fixes](runs/waits-and-order.md)
 - [Checks of the fourth set of fixes](runs/hangs-and-disks.md)
 - [Checks of the last set of fixes](runs/last-fixes.md)
+- [Checks after CI refused 73ee2625](runs/crowded-ci.md)
 - [Waits on five cores](runs/waits-on-five-cores.md)
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)

@@ -27,7 +27,6 @@ record Answer(String state, String head, List<String> rows) {
     return of(connection, sql, ordered, TIMEOUT_SECONDS);
   }
 
-  /** A timeout of zero is none. */
   static Answer of(Connection connection, String sql, boolean ordered, int timeoutSeconds) {
     try (var statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);

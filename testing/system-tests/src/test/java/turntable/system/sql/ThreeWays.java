@@ -80,6 +80,9 @@ final class ThreeWays implements AutoCloseable {
       Pattern.compile(
           "(?s)(?:WITH .*?[ (](?<!FOR ))?(?:INSERT INTO|UPDATE|DELETE FROM|MERGE INTO) (?:ONLY )?\"?(\\w+).*");
 
+  /** The largest table takes half a minute on Spark, with cores to spare. */
+  private static final int LOAD_SECONDS = 300;
+
   private final Connection postgres;
   private final Map<String, Connection> engines = new TreeMap<>();
   private final InProcess inProcess;
@@ -220,8 +223,7 @@ final class ThreeWays implements AutoCloseable {
 
   void load(String fixture) throws IOException {
     for (String sql : lines(fixture)) {
-      // A large table loads as fast as the machine allows. The test's own limit catches a hang.
-      Result result = apply(sql, 0);
+      Result result = apply(sql, LOAD_SECONDS);
       assertThat(result.states()).as(sql).containsOnly("");
     }
   }
