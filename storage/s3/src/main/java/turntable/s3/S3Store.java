@@ -84,15 +84,6 @@ public final class S3Store implements BlobStore {
   /** A server may take longer to answer a larger upload, once it has it all. */
   private static final long SLOWEST_BYTES_PER_SECOND = 4 << 20;
 
-  /** With the statuses 301, 401 and 403, the answers that only a person can change. */
-  private static final Set<String> REFUSALS =
-      Set.of(
-          "ExpiredToken",
-          "InvalidToken",
-          "TokenRefreshRequired",
-          "AuthorizationHeaderMalformed",
-          "NoSuchBucket");
-
   /** A listing that keeps pointing at the same page would never end. */
   private static final int MAX_REPEATS_OF_A_PAGE = 3;
 
@@ -239,7 +230,7 @@ public final class S3Store implements BlobStore {
       client.deleteObject(delete -> delete.bucket(bucket.bucket()).key(probe));
       return broken;
     } catch (SdkException e) {
-      return e instanceof S3Exception answer && reasonFor(answer) == Reason.DENIED ? e : broken;
+      return e instanceof S3Exception answer && ErrorAnswers.reasonFor(answer) != Reason.UNAVAILABLE ? e : broken;
     }
   }
 
@@ -387,15 +378,14 @@ public final class S3Store implements BlobStore {
     try {
       return Attempts.within(patience, request);
     } catch (S3Exception e) {
-      Reason reason = reasonFor(e);
+      Reason reason = ErrorAnswers.reasonFor(e);
       if (reason == Reason.DENIED) {
         key = keys.get();
         if (!key.equals(used)) {
           return call(what, patience, request);
         }
       }
-      // The service's own words may quote the key's id or the signature.
-      throw new BlobException(reason, failure + "S3 answered " + e.statusCode() + " " + codeOf(e));
+      throw new BlobException(reason, failure + ErrorAnswers.describe(e));
     } catch (SdkException e) {
       throw new BlobException(
           Reason.UNAVAILABLE,
@@ -404,27 +394,6 @@ public final class S3Store implements BlobStore {
                   ? bucket.endpoint() + " did not serve it in time"
                   : e.getMessage()));
     }
-  }
-
-  private static String codeOf(S3Exception e) {
-    return e.awsErrorDetails() == null
-        ? ""
-        : requireNonNullElse(e.awsErrorDetails().errorCode(), "");
-  }
-
-  private static Reason reasonFor(S3Exception e) {
-    int status = e.statusCode();
-    String code = codeOf(e);
-    // A missing bucket is a 404 too, and says nothing about the object.
-    if (code.equals("NoSuchKey") || code.equals("InvalidRange")) {
-      return Reason.MISSING;
-    }
-    if (code.equals("QuotaExceeded") || status == 507) {
-      return Reason.FULL;
-    }
-    return status == 301 || status == 401 || status == 403 || REFUSALS.contains(code)
-        ? Reason.DENIED
-        : Reason.UNAVAILABLE;
   }
 
   @Override

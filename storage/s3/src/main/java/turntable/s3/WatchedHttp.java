@@ -1,6 +1,7 @@
 package turntable.s3;
 
 import java.io.IOException;
+import java.util.Locale;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
@@ -94,8 +95,9 @@ final class WatchedHttp implements SdkHttpClient {
       public HttpExecuteResponse call() throws IOException {
         ClassicHttpResponse answer = http.executeOpen(null, request, null);
         SdkHttpResponse.Builder head = SdkHttpResponse.builder().statusCode(answer.getCode());
+        // HTTP gives a name's case no meaning, but the SDK keeps it in the keys of metadata.
         for (Header header : answer.getHeaders()) {
-          head.appendHeader(header.getName(), header.getValue());
+          head.appendHeader(header.getName().toLowerCase(Locale.ROOT), header.getValue());
         }
         HttpEntity body = answer.getEntity();
         return HttpExecuteResponse.builder()

@@ -14,6 +14,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.blob.BlobException;
 import turntable.blob.BlobException.Reason;
@@ -307,6 +310,51 @@ final class S3StoreTest {
       assertFails(() -> store.get("x", 0, 1), Reason.DENIED, code);
     }
     assertFails(() -> store.put("x", new byte[1]), Reason.FULL, "QuotaExceeded");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400 XMinioAdminBucketQuotaExceeded, FULL",
+    "400 KMS.DisabledException, DENIED",
+    "400 KMS.NotFoundException, DENIED",
+    "400 EntityTooLarge, DENIED",
+    "400 InvalidRequest, DENIED",
+    "405 MethodNotAllowed, DENIED",
+    "409 InvalidBucketState, DENIED",
+    "'413 ', DENIED",
+    "501 NotImplemented, DENIED",
+    "400 BadDigest, UNAVAILABLE",
+    "400 IncompleteBody, UNAVAILABLE",
+    "400 KMS.KMSInternalException, UNAVAILABLE",
+    "'404 ', UNAVAILABLE",
+    "409 OperationAborted, UNAVAILABLE",
+    "307 TemporaryRedirect, UNAVAILABLE"
+  })
+  void onlyAnAnswerThatMayPassAsksForARetry(String answer, Reason reason) {
+    failures.add(answer);
+    assertFails(() -> store.put("x", new byte[1]), reason, answer.strip());
+  }
+
+  /** The JDK's server would change the names' case again, so this one is a bare socket. */
+  @ParameterizedTest
+  @ValueSource(strings = {"X-Amz-Meta-Turntable-Sums", "X-AMZ-META-TURNTABLE-SUMS"})
+  void theCaseOfAHeadersNameMeansNothing(String header) throws IOException {
+    byte[] bytes = "fees".getBytes(UTF_8);
+    String answer =
+        "HTTP/1.1 200 OK\r\nCONTENT-LENGTH: 4\r\n%s: %s\r\n\r\nfees"
+            .formatted(header, BlockSums.of("x", bytes).text());
+    try (ServerSocket gateway = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        S3Store behind =
+            new S3Store(
+                new Bucket("http://127.0.0.1:" + gateway.getLocalPort(), "r", "bucket", null),
+                storedKey)) {
+      CompletableFuture<byte[]> read =
+          CompletableFuture.supplyAsync(() -> behind.getWhole("x"), Thread::startVirtualThread);
+      try (Socket client = gateway.accept()) {
+        client.getOutputStream().write(answer.getBytes(UTF_8));
+        assertThat(read.join()).isEqualTo(bytes);
+      }
+    }
   }
 
   @Test
