@@ -1,7 +1,6 @@
 package turntable.s3;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayInputStream;
 import java.net.URI;
@@ -14,7 +13,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -230,7 +228,9 @@ public final class S3Store implements BlobStore {
       client.deleteObject(delete -> delete.bucket(bucket.bucket()).key(probe));
       return broken;
     } catch (SdkException e) {
-      return e instanceof S3Exception answer && ErrorAnswers.reasonFor(answer) != Reason.UNAVAILABLE ? e : broken;
+      return e instanceof S3Exception answer && ErrorAnswers.reasonFor(answer) != Reason.UNAVAILABLE
+          ? e
+          : broken;
     }
   }
 

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.table.cache.FileStore;
@@ -109,6 +111,49 @@ final class ExporterTest {
     assertThat(fixture.bytesPut.get() - before).isLessThan(5_000);
     assertThat(filesOf(first)).filteredOn(name -> !filesOf(second).contains(name)).hasSize(1);
     assertThat(sum(second, "c2")).isEqualTo(ROWS + 1_010);
+  }
+
+  /** A reader may check a file's scale and precision against the schema, even for NULLs. */
+  @ParameterizedTest
+  @CsvSource({"38, 20", "38, 38", "19, 19", "38, 18", "9, 2"})
+  void aDecimalWithoutAValueHasItsColumnsScale(int precision, int scale) throws Exception {
+    SqlType type = SqlType.numeric(precision, scale);
+    fixture.redefine(Fixture.table(List.of(1), SqlType.INT8, type));
+    fixture.commit(
+        fixture.node(),
+        fixture.write(
+            node, LongStream.range(0, 2_000).mapToObj(key -> new Object[] {key, null, key, 1L})));
+    String fits =
+        "(typeof(%s) SIMILAR TO 'DECIMAL.("
+            + precision
+            + "|18),"
+            + scale
+            + ".' AND %<s IS NULL)::int";
+    assertThat(sum(export(), fits.formatted("c2"))).isEqualTo(2_000);
+
+    fixture.redefine(
+        new Definition.Table(
+            Stream.concat(
+                    fixture.definition.columns().stream(),
+                    Stream.of(Fixture.column(3, type, null), Fixture.column(4, SqlType.INT8, 7L)))
+                .toList(),
+            fixture.definition.primaryKey(),
+            List.of(),
+            List.of(),
+            5));
+    assertThat(sum(export(), fits.formatted("c2") + " * " + fits.formatted("c3"))).isEqualTo(2_000);
+  }
+
+  /** Earlier releases stored such a column with a scale of 18, as one that is declared so. */
+  @Test
+  void aStoredFileWithAnotherScaleIsCopied() throws Exception {
+    fixture.redefine(Fixture.table(List.of(1), SqlType.INT8, SqlType.numeric(38, 18)));
+    fixture.commit(
+        fixture.node(),
+        fixture.write(
+            node, LongStream.range(0, 2_000).mapToObj(key -> new Object[] {key, null, key, 1L})));
+    fixture.redefine(Fixture.table(List.of(1), SqlType.INT8, SqlType.numeric(38, 20)));
+    assertThat(sum(export(), "(typeof(c2) = 'DECIMAL(38,20)')::int")).isEqualTo(2_000);
   }
 
   /** Wide rows' pages are cut by their size in memory, which must not depend on the caches. */

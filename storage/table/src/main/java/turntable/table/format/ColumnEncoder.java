@@ -94,7 +94,7 @@ final class ColumnEncoder {
         return number.scale();
       }
     }
-    return field.type().hasModifier() ? Math.min(field.type().scale(), Values.LONG_DIGITS) : 0;
+    return field.type().hasModifier() ? field.type().scale() : 0;
   }
 
   private Encoding numericEncoding() {
