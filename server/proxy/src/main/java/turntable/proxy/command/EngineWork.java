@@ -294,7 +294,7 @@ final class EngineWork {
         !whole.steps().isEmpty()
             ? whole.steps().stream().map(CachedPlan.Step::plan)
             : RowSteps.areNeeded(whole.bound())
-                ? RowByRow.stepsOf(whole, session, entries).all()
+                ? RowByRow.stepsOf(whole, session.host(), entries).all()
                 : Stream.of(whole);
     return parts.flatMap(plan -> Stream.concat(sentFor(plan), calledBy(plan))).toList();
   }

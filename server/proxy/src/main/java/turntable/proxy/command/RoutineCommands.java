@@ -79,7 +79,7 @@ record RoutineCommands(CommandContext context) {
     @Nullable Object[] arguments =
         CallerSnapshot.around(
             List.of(plan.bound()),
-            context.session(),
+            context.session().host(),
             null,
             environment ->
                 RoutineRunner.argumentsOf(

@@ -139,7 +139,7 @@ final class SessionCommands {
             .toList();
     return CallerSnapshot.around(
         arguments,
-        session,
+        session.host(),
         null,
         shared ->
             arguments.stream()

@@ -386,7 +386,7 @@ public final class SessionWorkspace implements Workspace {
                 .mapToLong(each -> PartitionTree.of(each, entries).table().id())
                 .toArray(),
             () -> {
-              new Firing(session, entries, TriggerFormulas.under(entries))
+              new Firing(session.host(), entries, TriggerFormulas.under(entries))
                   .onTruncate(table, timing);
               return table;
             });

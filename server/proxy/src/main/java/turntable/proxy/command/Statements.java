@@ -66,8 +66,9 @@ public final class Statements {
     this.session = session;
     this.transaction = session.transaction();
     this.planning = new Planning(session);
-    this.early = new EarlyReads(session);
-    this.executor = new Executor(session, planning, early, new ForeignKeys(session, planning));
+    this.early = new EarlyReads(session.host());
+    this.executor =
+        new Executor(session.host(), planning, early, new ForeignKeys(session, planning));
     RoutineRunner routines = new RoutineRunner(session, planning, executor, new ForRoutines());
     session.nesting().runRoutinesWith(routines);
     this.context =

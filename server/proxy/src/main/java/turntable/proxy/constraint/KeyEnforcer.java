@@ -92,7 +92,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
     this.transaction = session.transaction();
     this.planning = planning;
     this.executor = executor;
-    this.events = new EventQueue(session);
+    this.events = new EventQueue(session.host());
   }
 
   @Override

@@ -58,7 +58,7 @@ public final class Cursor {
   private boolean unsettled;
 
   public Cursor(Answer answer, Scrolling scrolling, boolean held, Session session) {
-    this(answer, scrolling, held, session, new ZoneChanges(session, answer));
+    this(answer, scrolling, held, session, new ZoneChanges(session.host(), answer));
   }
 
   private Cursor(
@@ -191,7 +191,7 @@ public final class Cursor {
             carried.scrolling(),
             true,
             session,
-            new ZoneChanges(session, answer, carried.zones()));
+            new ZoneChanges(session.host(), answer, carried.zones()));
     cursor.keptBytes = carried.rows().stream().mapToLong(Cursor::bytesOf).sum();
     cursor.memory.add(cursor.keptBytes);
     cursor.kept.addAll(carried.rows());

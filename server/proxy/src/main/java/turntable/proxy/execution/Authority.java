@@ -4,8 +4,7 @@ import java.util.List;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
-import turntable.proxy.session.CurrentRights;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.sql.plan.BoundStatement;
 
 /** Whose rights a statement runs with. */
@@ -23,11 +22,11 @@ public sealed interface Authority {
   record OwnerOf(Item table) implements Authority {}
 
   /** Throws unless it has what a statement uses. */
-  default void require(List<BoundStatement.Use> planned, Entries entries, Session session) {
+  default void require(List<BoundStatement.Use> planned, Entries entries, StatementHost host) {
     List<BoundStatement.Use> uses =
         this instanceof ParsedBody ? BoundStatement.Use.unnamed(planned) : planned;
     switch (this) {
-      case CurrentRole _, ParsedBody _ -> CurrentRights.require(uses, entries, session);
+      case CurrentRole _, ParsedBody _ -> host.requireRights(uses, entries);
       // An owner may always change its table, but its defaults and checks may call what is
       // another's.
       case OwnerOf(Item table) -> new Rights(entries, table.access().owner()).requireCalls(uses);

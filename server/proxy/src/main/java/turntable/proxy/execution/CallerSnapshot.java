@@ -11,8 +11,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.planning.Planning.Confirmed;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.function.AdvisoryFunctions;
@@ -63,21 +62,20 @@ public final class CallerSnapshot implements AutoCloseable {
    */
   public static <T extends @Nullable Object> T around(
       List<BoundStatement> queries,
-      Session session,
+      StatementHost host,
       @Nullable CallerSnapshot outer,
       Function<Environment, T> work) {
-    try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
+    try (CallerSnapshot own = new CallerSnapshot(host.transaction())) {
       CallerSnapshot snapshot = outer != null ? outer : own;
       if (!snapshot.isTaken()
           && (anyCall(queries, CallerSnapshot::writesOrWaits)
-              || (session.transaction().entries().hasMarks()
+              || (host.transaction().entries().hasMarks()
                   && anyCall(queries, CallerSnapshot::isDeclaredStable)))
           && (outer != null || anyCall(queries, CallerSnapshot::isStable))) {
-        session.nesting().beforeStatementOn(_ -> true);
-        snapshot.view = session.transaction().work().viewOfPresent();
+        host.nesting().beforeStatementOn(_ -> true);
+        snapshot.view = host.transaction().work().viewOfPresent();
       }
-      return work.apply(
-          new Around(new PresentSettings(new StatementContext(session), session), snapshot));
+      return work.apply(new Around(new PresentSettings(host.environment(), host), snapshot));
     }
   }
 

@@ -14,7 +14,7 @@ import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.planning.Planning.Confirmed;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.trigger.EventQueue;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Plan;
@@ -31,7 +31,7 @@ final class CallingWrite {
 
   private final PiecedWrite write;
   private final Program.Write<Plan> program;
-  private final Session session;
+  private final StatementHost host;
 
   /** Changes wait here for their rows' locks, and then among the unsent. */
   private final WaitingRows<Computed> unlocked;
@@ -42,46 +42,47 @@ final class CallingWrite {
   private long noticesSeen;
   private long count;
 
-  private CallingWrite(Session session, PiecedWrite write) {
-    this.session = session;
-    this.unlocked = new WaitingRows<>(session, this::lock);
-    this.unsent = new WaitingRows<>(session, this::send);
-    this.statementsSeen = session.nesting().statements();
-    this.noticesSeen = session.notices().mark();
+  private CallingWrite(StatementHost host, PiecedWrite write) {
+    this.host = host;
+    this.unlocked = new WaitingRows<>(host, this::lock);
+    this.unsent = new WaitingRows<>(host, this::send);
+    this.statementsSeen = host.nesting().statements();
+    this.noticesSeen = host.notices().mark();
     this.write = write;
     this.program = write.program;
   }
 
   /** {@code writer} runs one piece in the transaction. */
   static Result run(
-      Session session,
+      StatementHost host,
       EngineCalls engines,
       Confirmed confirmed,
       Invocation invocation,
       BiFunction<Confirmed, Invocation, Result> writer) {
     return PiecedWrite.run(
-        session,
+        host,
         engines,
         confirmed,
         invocation,
         writer,
         null,
-        write -> writeAll(session, write, invocation.supplied()));
+        write -> writeAll(host, write, invocation.supplied()));
   }
 
   /** Returns how many rows it has written. */
-  static long writeAll(Session session, PiecedWrite write, @Nullable Supplies supplied) {
+  static long writeAll(StatementHost host, PiecedWrite write, @Nullable Supplies supplied) {
     write.confirmed.plan().statement().requireNoTriggers();
     return write.pieces.here().onConflict() == null
-        ? new CallingWrite(session, write).writeAll(supplied)
-        : upsertAll(session, write, supplied);
+        ? new CallingWrite(host, write).writeAll(supplied)
+        : upsertAll(host, write, supplied);
   }
 
   /** A DO UPDATE that the proxy computes goes the way that it would among triggers. */
-  private static long upsertAll(Session session, PiecedWrite write, @Nullable Supplies supplied) {
-    EventQueue none = new EventQueue(session);
+  private static long upsertAll(
+      StatementHost host, PiecedWrite write, @Nullable Supplies supplied) {
+    EventQueue none = new EventQueue(host);
     try {
-      return new TriggeredWrite(session, write, none).writeAll(supplied);
+      return new TriggeredWrite(host, write, none).writeAll(supplied);
     } finally {
       none.endStatement();
     }
@@ -105,7 +106,7 @@ final class CallingWrite {
   }
 
   private void take(@Nullable Object[] change) {
-    long notices = session.notices().mark();
+    long notices = host.notices().mark();
     if (write.pieces.here().recheck() == null) {
       pass(change, notices, () -> {});
     } else {
@@ -113,13 +114,13 @@ final class CallingWrite {
     }
     if (write.rowByRow) {
       flush();
-    } else if (session.nesting().statements() != statementsSeen
+    } else if (host.nesting().statements() != statementsSeen
         || (notices != noticesSeen && write.pieces.here().violations() != null)) {
       // A routine has acted on this row, which must be settled before the next one's is called.
       unlocked.flush();
     }
-    statementsSeen = session.nesting().statements();
-    noticesSeen = session.notices().mark();
+    statementsSeen = host.nesting().statements();
+    noticesSeen = host.notices().mark();
   }
 
   private void flush() {
@@ -135,15 +136,15 @@ final class CallingWrite {
         lot.stream().<@Nullable Object[]>map(Computed::asSent).toList(),
         UnaryOperator.identity(),
         (change, untouched) ->
-            pass(change, marks.getOrDefault(change, session.notices().mark()), untouched));
+            pass(change, marks.getOrDefault(change, host.notices().mark()), untouched));
   }
 
   private void pass(@Nullable Object[] change, long notices, Runnable requireUntouched) {
-    long unchecked = session.notices().mark();
+    long unchecked = host.notices().mark();
     write.requireChecks(change, this::flush);
     requireUntouched.run();
     write.noteChanged(change);
-    long checked = session.notices().mark();
+    long checked = host.notices().mark();
     unsent.add(new Computed(change, checked == unchecked ? notices : checked), change);
   }
 

@@ -10,17 +10,17 @@ import turntable.proxy.dispatch.read.EarlyRead;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Shortcut;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.settings.Values;
 import turntable.sql.SqlException;
 
 /** Starts a session's plain reads while their read points are on their way, one at a time. */
 public final class EarlyReads {
-  private final Session session;
+  private final StatementHost host;
   private @Nullable EarlyRead started;
 
-  public EarlyReads(Session session) {
-    this.session = session;
+  public EarlyReads(StatementHost host) {
+    this.host = host;
   }
 
   /** Whether running it has no effect, and its answer depends on neither clock nor session. */
@@ -32,8 +32,8 @@ public final class EarlyReads {
   public @Nullable Runner start(
       CachedPlan plan, List<@Nullable Object> arguments, List<Boolean> binary) {
     end();
-    Values values = session.settings().values();
-    if (!suit(plan) || values.traced() || session.cancellation().terms().profile() != 0) {
+    Values values = host.settings();
+    if (!suit(plan) || values.traced() || host.state().cancellation().terms().profile() != 0) {
       return null;
     }
     Invocation invocation =
@@ -42,15 +42,15 @@ public final class EarlyReads {
             binary,
             values.zone(),
             values.intervalStyle(),
-            session.transaction().startTime(),
-            session.statementTime(),
+            host.transaction().startTime(),
+            host.state().statementTime(),
             values.forcedEngine(),
-            new Cancellation(session.terms()),
+            new Cancellation(values.terms().forSession(host.state().processId())),
             null);
     try {
-      session.roles().rights(session.transaction().entries()).requireAll(plan.bound().uses());
+      host.state().rights(host.transaction().entries()).requireAll(plan.bound().uses());
       if (!values.resultCache() || !mayBeCached(plan, invocation)) {
-        started = session.services().dispatcher().startEarly(plan.statement(), invocation);
+        started = host.services().dispatcher().startEarly(plan.statement(), invocation);
       }
     } catch (SqlException _) {
       // It is reported if it still holds at the read point.
@@ -59,14 +59,9 @@ public final class EarlyReads {
   }
 
   private boolean mayBeCached(CachedPlan plan, Invocation invocation) {
-    return session
-        .services()
+    return host.services()
         .results()
-        .mayHave(
-            plan,
-            invocation,
-            session.roles().currentUser().id(),
-            session.services().drift().quarantine());
+        .mayHave(plan, invocation, host.state().role().id(), host.services().drift().quarantine());
   }
 
   /** The runner that makes use of what was started, if anything was. */

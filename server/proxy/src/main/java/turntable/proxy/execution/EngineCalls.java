@@ -12,10 +12,8 @@ import turntable.metadata.Entries;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EarlyWrite;
-import turntable.proxy.dispatch.call.EngineGuard;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
-import turntable.proxy.dispatch.call.WatchedKeys;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
@@ -28,8 +26,7 @@ import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowSource;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.settings.Values;
 import turntable.proxy.statistics.Line;
 import turntable.sql.SqlException;
@@ -41,14 +38,14 @@ import turntable.sql.SqlState;
  * that the proxy runs.
  */
 public final class EngineCalls {
-  private final Session session;
+  private final StatementHost host;
   private final Planning planning;
   private final EarlyReads early;
   private final Supplier<Caller> caller = this::caller;
   private boolean forSchemaChange;
 
-  EngineCalls(Session session, Planning planning, EarlyReads early) {
-    this.session = session;
+  EngineCalls(StatementHost host, Planning planning, EarlyReads early) {
+    this.host = host;
     this.planning = planning;
     this.early = early;
   }
@@ -82,8 +79,8 @@ public final class EngineCalls {
   public Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
     if (confirmed.plan().callsRoutines()) {
       return confirmed.plan().writes()
-          ? CallingWrite.run(session, this, confirmed, invocation, this::dispatchPart)
-          : PieceRun.read(session, this, confirmed, invocation);
+          ? CallingWrite.run(host, this, confirmed, invocation, this::dispatchPart)
+          : PieceRun.read(host, this, confirmed, invocation);
     }
     try {
       return run(
@@ -91,10 +88,10 @@ public final class EngineCalls {
           statement,
           invocation,
           requireNonNull(confirmed.point()),
-          !session.transaction().changesSchema() && !session.transaction().past().isEntered());
+          !host.transaction().changesSchema() && !host.transaction().past().isEntered());
     } catch (RerunException.TableWasLocked locked) {
       if (locked.holder() instanceof Transaction holder) {
-        session.transaction().adopt(holder);
+        host.transaction().adopt(holder);
       }
       throw locked;
     } catch (SqlException error) {
@@ -110,7 +107,7 @@ public final class EngineCalls {
     if (confirmed.plan().callsRoutines()) {
       AtomicBoolean emptied = new AtomicBoolean();
       return CallingWrite.run(
-          session,
+          host,
           this,
           confirmed,
           invocation,
@@ -118,7 +115,7 @@ public final class EngineCalls {
               emptied.getAndSet(true) ? dispatchPart(piece, rows) : replace(piece, rows));
     }
     return run(
-        session.transaction().work().replacing(),
+        host.transaction().work().replacing(),
         confirmed.plan().statement(),
         invocation,
         requireNonNull(confirmed.point()),
@@ -134,39 +131,36 @@ public final class EngineCalls {
     long start = System.nanoTime();
     return lineOf(statement)
         .timed(
-            session
-                .services()
+            host.services()
                 .drift()
                 .run(runner, statement, invocation, point, committedSchema, caller),
             start);
   }
 
   private Line lineOf(Statement statement) {
-    return session
-        .services()
+    return host.services()
         .statistics()
-        .lineOf(statement, session.roles().currentUser().id(), session.database().id());
+        .lineOf(statement, host.state().role().id(), host.state().databaseId());
   }
 
   RowSource read(Confirmed confirmed, Invocation invocation) {
     Supplier<RowSource> engine =
         () -> RowSource.of(dispatch(confirmed, confirmed.plan().statement(), invocation));
     boolean cacheable =
-        session.settings().values().resultCache()
+        host.settings().resultCache()
             && invocation.cancellation().terms().profile() == 0
             && !(confirmed.runner() instanceof Transaction
                 || confirmed.runner() instanceof QueryView)
             && Shortcut.CACHED_RESULT.suits(confirmed.plan());
     return cacheable
-        ? session
-            .services()
+        ? host.services()
             .results()
             .read(
                 confirmed.plan(),
                 invocation,
                 requireNonNull(confirmed.point()),
-                session.roles().currentUser().id(),
-                session.services().drift().quarantine(),
+                host.state().role().id(),
+                host.services().drift().quarantine(),
                 engine,
                 rows -> lineOf(confirmed.plan().statement()).answeredFromCache(rows))
         : engine.get();
@@ -186,7 +180,7 @@ public final class EngineCalls {
       CachedPlan plan, Entries entries, List<@Nullable Object> given) {
     return plan.sessionValues().calls().isEmpty()
         ? given
-        : new StatementContext(session, entries).withSessionValues(given, plan.sessionValues());
+        : host.environment(entries).withSessionValues(given, plan.sessionValues());
   }
 
   public boolean runsHere(CachedPlan plan) {
@@ -197,23 +191,7 @@ public final class EngineCalls {
 
   public Invocation invocation(
       List<@Nullable Object> arguments, List<Boolean> binary, @Nullable Supplies supplied) {
-    Values values = session.settings().values();
-    return new Invocation(
-        arguments,
-        binary,
-        values.zone(),
-        values.intervalStyle(),
-        session.transaction().startTime(),
-        session.statementTime(),
-        values.forcedEngine(),
-        session.cancellation(),
-        supplied,
-        session.drawn(),
-        EngineGuard.NONE,
-        WatchedKeys.NONE,
-        false,
-        Long.MAX_VALUE,
-        List.of());
+    return host.state().invocation(arguments, binary, supplied);
   }
 
   /** The queries run meanwhile say nothing about the traffic that their tables get. */
@@ -227,7 +205,7 @@ public final class EngineCalls {
   }
 
   private Caller caller() {
-    Values values = session.settings().values();
+    Values values = host.settings();
     return new Caller(
         values.sessionUser(),
         forSchemaChange ? Caller.SCHEMA_CHANGE : values.get("application_name"));

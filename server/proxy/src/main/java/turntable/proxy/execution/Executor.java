@@ -21,7 +21,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.RelationLocks;
@@ -39,7 +39,7 @@ import turntable.sql.bind.RowSteps;
  * share the deadline and the cancellation of the client's request.
  */
 public final class Executor {
-  private final Session session;
+  private final StatementHost host;
   private final TransactionState transaction;
   private final Planning planning;
   private final EarlyReads early;
@@ -47,14 +47,14 @@ public final class Executor {
   private final EngineCalls engines;
   private final Writes writes;
 
-  public Executor(Session session, Planning planning, EarlyReads early, AfterWrites after) {
-    this.session = session;
-    this.transaction = session.transaction();
+  public Executor(StatementHost host, Planning planning, EarlyReads early, AfterWrites after) {
+    this.host = host;
+    this.transaction = host.transaction();
     this.planning = planning;
     this.early = early;
     this.after = after;
-    this.engines = new EngineCalls(session, planning, early);
-    this.writes = new Writes(session, engines, after, () -> after.newQueue(this));
+    this.engines = new EngineCalls(host, planning, early);
+    this.writes = new Writes(host, engines, after, () -> after.newQueue(this));
   }
 
   public EngineCalls engines() {
@@ -72,7 +72,7 @@ public final class Executor {
       return run(execution, given);
     }
 
-    if (execution.kind() instanceof Execution.Inner || session.nesting().isInside()) {
+    if (execution.kind() instanceof Execution.Inner || host.nesting().isInside()) {
       transaction.showOwnWrites();
     }
     return switch (execution.snapshot()) {
@@ -112,7 +112,7 @@ public final class Executor {
   /** Does what the transaction's writes have put off: all, or what is no longer deferred. */
   public void runDeferred(boolean all) {
     if (!transaction.checks().waiting().isEmpty()) {
-      session.whileRunning(() -> after.newQueue(this).runDeferred(all));
+      host.whileRunning(() -> after.newQueue(this).runDeferred(all));
     }
   }
 
@@ -229,7 +229,7 @@ public final class Executor {
   private Outcome repeat(Execution execution, @Nullable ReadPoint taken, Attempt attempt) {
     PlanSource source = execution.source();
     Call call = execution.call();
-    long routines = session.nesting().calls();
+    long routines = host.nesting().calls();
     for (Reruns reruns = new Reruns(); ; taken = null) {
       Confirmed confirmed = null;
       try {
@@ -253,7 +253,7 @@ public final class Executor {
           return attemptAs(authority, attempt, statement, confirmed);
         }
       } catch (RerunException cause) {
-        if (session.nesting().calls() != routines) {
+        if (host.nesting().calls() != routines) {
           // What they have written, drawn or told the client would be done twice.
           throw RetryBudget.refusal("could not serialize access: " + cause.getMessage());
         }
@@ -301,14 +301,13 @@ public final class Executor {
     CachedPlan plan = confirmed.plan();
     RelationLocks locks = transaction.locks();
     return plan.writes()
-        ? locks.takeFor(plan, confirmed.entries(), confirmed.point(), session.cancellation())
+        ? locks.takeFor(plan, confirmed.entries(), confirmed.point(), host.state().cancellation())
         : locks.keepWhileRunning(plan, confirmed.entries(), confirmed.point());
   }
 
   private boolean mayWriteEarly(Confirmed assumed) {
     return transaction.locks().areHeldFor(assumed.plan(), assumed.entries())
-        && !session
-            .services()
+        && !host.services()
             .drift()
             .quarantine()
             .verified()
@@ -320,17 +319,15 @@ public final class Executor {
       if (!confirmed.plan().steps().isEmpty()) {
         transaction.past().requireAbsent("change or lock rows");
       }
-      transaction.past().requireRows(session.roles().currentUser().id(), confirmed.plan());
+      transaction.past().requireRows(host.state().role().id(), confirmed.plan());
     }
-    authority.require(confirmed.plan().bound().uses(), confirmed.entries(), session);
+    authority.require(confirmed.plan().bound().uses(), confirmed.entries(), host);
   }
 
   private Outcome attemptAs(
       Authority authority, Attempt attempt, Planned statement, Confirmed confirmed) {
     return authority instanceof Authority.OwnerOf(Item table)
-        ? session
-            .roles()
-            .asDefinerOf(table, confirmed.entries(), () -> attempt.run(statement, confirmed))
+        ? host.asDefinerOf(table, confirmed.entries(), () -> attempt.run(statement, confirmed))
         : attempt.run(statement, confirmed);
   }
 
@@ -347,7 +344,7 @@ public final class Executor {
           call.place(), true, queue -> writes.stage(write, invocation, queue, watcher));
     } catch (SqlException error) {
       if (RowSteps.showInFetches(confirmed.plan().bound()) && FailingRow.mayCause(error)) {
-        new RowByRow(session, engines, writes)
+        new RowByRow(host, engines, writes)
             .showRowsBeforeFailure(confirmed, statement.arguments(call.parameters()), watcher);
       }
       throw error;
@@ -366,12 +363,12 @@ public final class Executor {
     List<CachedPlan.Step> steps = confirmed.plan().steps();
     if (steps.isEmpty()
         || steps.stream().noneMatch(each -> each.step().locksOnly())
-        || session.services().dispatcher().division() != Division.FIRST) {
+        || host.services().dispatcher().division() != Division.FIRST) {
       return confirmed;
     }
     Entries entries = confirmed.entries();
     CachedPlan plan =
-        confirmed.plan().underFirstRules(session.names(entries, statement.recipe().aliases()));
+        confirmed.plan().underFirstRules(host.names(entries, statement.recipe().aliases()));
     return new Confirmed(plan, confirmed.runner(), confirmed.point(), entries);
   }
 
@@ -389,7 +386,7 @@ public final class Executor {
     }
     Outcome byRow =
         statement.isQuery()
-            ? new RowByRow(session, engines, writes)
+            ? new RowByRow(host, engines, writes)
                 .run(
                     confirmed, statement.arguments(call.parameters()), requireNonNull(fields), call)
             : null;
@@ -404,7 +401,7 @@ public final class Executor {
     if (here) {
       return new Outcome.Rows(
           requireNonNull(fields),
-          new LocalQuery(session, engines, confirmed)
+          new LocalQuery(host, engines, confirmed)
               .open(arguments, call.asValues() ? null : fields));
     }
     Invocation invocation = engines.invocation(arguments, call.binary(), null);

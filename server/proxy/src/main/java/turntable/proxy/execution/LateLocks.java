@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.session.Circumstances;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 
 /**
  * The locking steps of a statement that are put off until their rows are asked for. A step would
@@ -16,18 +16,18 @@ import turntable.proxy.session.Session;
 final class LateLocks {
   private record Waiting(CachedPlan plan, Runnable take) {}
 
-  private final Session session;
+  private final StatementHost host;
   private final Map<Integer, Waiting> byParameter = new LinkedHashMap<>(0);
 
   /** A query may try a row again after an error, and must not then find the lock empty. */
   private @Nullable RuntimeException failure;
 
-  LateLocks(Session session) {
-    this.session = session;
+  LateLocks(StatementHost host) {
+    this.host = host;
   }
 
   void putOff(CachedPlan.Step step, Runnable take) {
-    Circumstances own = new Circumstances(session);
+    Circumstances own = host.circumstances();
     byParameter.put(step.step().feeds(), new Waiting(step.plan(), () -> own.resume(take)));
   }
 
@@ -61,7 +61,7 @@ final class LateLocks {
 
   /** Runs a step whose routines may write those tables. */
   void around(Runnable step) {
-    long calls = session.nesting().calls();
+    long calls = host.nesting().calls();
     Runnable watched = step;
     for (long id :
         byParameter.values().stream().flatMapToLong(LateLocks::tablesOf).distinct().toArray()) {
@@ -69,11 +69,11 @@ final class LateLocks {
       Runnable take = () -> takeAllOn(id);
       Runnable onChange =
           () -> {
-            if (session.nesting().calls() > calls) {
+            if (host.nesting().calls() > calls) {
               take.run();
             }
           };
-      watched = () -> session.nesting().whileWriting(id, () -> {}, take, onChange, inner);
+      watched = () -> host.nesting().whileWriting(id, () -> {}, take, onChange, inner);
     }
     watched.run();
   }

@@ -25,8 +25,8 @@ import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowReader;
 import turntable.proxy.rows.RowSource;
-import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.transaction.AdvisoryLocks;
 import turntable.proxy.wire.Replies.Field;
@@ -51,28 +51,27 @@ import turntable.sql.type.SqlType;
  * the same read point.
  */
 final class LocalQuery {
-  private final Session session;
+  private final StatementHost host;
   private final EngineCalls engines;
   private final Confirmed confirmed;
   private final StatementContext context;
   private final Map<Integer, DataSource> sources = new HashMap<>();
 
-  LocalQuery(Session session, EngineCalls engines, Confirmed confirmed) {
-    this.session = session;
+  LocalQuery(StatementHost host, EngineCalls engines, Confirmed confirmed) {
+    this.host = host;
     this.engines = engines;
     this.confirmed = confirmed;
-    this.context =
-        new StatementContext(session, confirmed.point() == null ? null : confirmed.entries());
+    this.context = host.environment(confirmed.point() == null ? null : confirmed.entries());
   }
 
   /** For one step of a query, which may run long after it was bound. */
   ValueRows step(List<@Nullable Object> arguments) {
-    return values(arguments, following(new NewestLabels(context, session.transaction().entries())));
+    return values(arguments, following(new NewestLabels(context, host.transaction().entries())));
   }
 
   ValueRows values(List<@Nullable Object> arguments, Environment environment) {
     if (confirmed.plan().callsRoutines()) {
-      PieceRun run = new PieceRun(session, engines, confirmed, arguments, environment);
+      PieceRun run = new PieceRun(host, engines, confirmed, arguments, environment);
       return run.open(requireNonNull(run.plan.bound().here().rows()), Map.of())
           .thenClosing(run::close);
     }
@@ -88,13 +87,13 @@ final class LocalQuery {
     BatchStream batches =
         confirmed
             .plan()
-            .local(session.services().kernel(), slot -> data.apply(slot).estimatedRows())
+            .local(host.services().kernel(), slot -> data.apply(slot).estimatedRows())
             .open(data, arguments, environment);
     return ValueRows.of(batches);
   }
 
   private Environment following(Environment begun) {
-    return confirmed.plan().hasEffects() ? new PresentSettings(begun, session) : begun;
+    return confirmed.plan().hasEffects() ? new PresentSettings(begun, host) : begun;
   }
 
   /** Without fields, the rows come as values. */
@@ -127,16 +126,15 @@ final class LocalQuery {
     Relation relation = confirmed.plan().bound().relations().get(slot);
     return relation.definition() instanceof Definition.Table
         ? new StoredRows(relation, confirmed.plan().bound().sources().get(slot))
-        : systemView(relation, session, context);
+        : systemView(relation, host, context);
   }
 
   /**
    * The catalogs are tables like any other to a snapshot. Turntable's own views show the present.
    */
-  static DataSource systemView(Relation view, Session session, Environment context) {
+  static DataSource systemView(Relation view, StatementHost host, Environment context) {
     SessionInfo now = context.service(SessionInfo.class);
-    return session
-        .services()
+    return host.services()
         .system()
         .open(view, view.schema().equals("turntable") ? now : now.atSnapshot());
   }
@@ -161,7 +159,7 @@ final class LocalQuery {
     @Override
     public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
       String text = select(fields);
-      Names names = session.names(confirmed.entries(), List.of(table));
+      Names names = host.names(confirmed.entries(), List.of(table));
       CachedPlan plan =
           new CachedPlan(
               new StatementText.Plain(text),

@@ -13,8 +13,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
@@ -65,7 +64,7 @@ public record NestedRows(
       long most,
       boolean keepsWritten,
       @Nullable CallerSnapshot snapshot,
-      Session session,
+      StatementHost host,
       Executor executor) {
     CachedPlan plan = requireNonNull(statement.plan());
     // Locks and effects must end with the last row that is wanted.
@@ -88,7 +87,7 @@ public record NestedRows(
             snapshot,
             keepsWritten && plan.writes() && !plan.fields().isEmpty() ? early::addAll : null);
     // It belongs to the transaction of the statement around it.
-    session.transaction().work();
+    host.transaction().work();
     Execution execution = Execution.of(statement, call, new Execution.Whole()).as(authority);
     Outcome outcome;
     try {
@@ -98,7 +97,7 @@ public record NestedRows(
       return first(most, plan.fields(), _ -> rows.lots().get());
     }
     try (Answer answer = outcome.answer()) {
-      NestedRows rows = of(answer, true, most, session);
+      NestedRows rows = of(answer, true, most, host);
       return outcome instanceof Outcome.Changed write
           ? new NestedRows(rows.shape, rows.rows, write.result().count(), rows.bytes, rows.failure)
           : rows;
@@ -111,18 +110,18 @@ public record NestedRows(
       List<@Nullable Object> arguments,
       long most,
       Environment environment,
-      Session session,
+      StatementHost host,
       Executor executor) {
 
     Confirmed confirmed =
-        new Confirmed(plan, session.transaction().work(), null, session.transaction().entries());
+        new Confirmed(plan, host.transaction().work(), null, host.transaction().entries());
     try (ValueRows rows =
-        new LocalQuery(session, executor.engines(), confirmed).values(arguments, environment)) {
+        new LocalQuery(host, executor.engines(), confirmed).values(arguments, environment)) {
       return first(most, plan.fields(), _ -> rows.lots().get());
     }
   }
 
-  public static NestedRows of(Answer answer, boolean asValues, long most, Session session) {
+  public static NestedRows of(Answer answer, boolean asValues, long most, StatementHost host) {
     List<Field> fields = answer.fields();
     if (fields == null) {
       return new NestedRows(null, List.of(), 0, 0);
@@ -137,8 +136,8 @@ public record NestedRows(
               : asValues
                   ? Values.decodeRows(chunk.dataRows())
                   : answer.hasRecordsAsValues()
-                      ? ZoneChanges.decode(chunk, fields, session)
-                      : new RowFormat(fields, new StatementContext(session)).decode(chunk);
+                      ? ZoneChanges.decode(chunk, fields, host)
+                      : new RowFormat(fields, host.environment()).decode(chunk);
         });
   }
 

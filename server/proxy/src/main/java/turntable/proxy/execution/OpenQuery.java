@@ -16,13 +16,13 @@ import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowSource;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.bind.RowSteps;
 
 /** A query that has its snapshot. It runs later, or in steps, and always on that snapshot. */
 final class OpenQuery implements AutoCloseable {
-  private final Session session;
+  private final StatementHost host;
   private final EngineCalls engines;
   private final Confirmed confirmed;
   private final List<@Nullable Object> own;
@@ -33,17 +33,18 @@ final class OpenQuery implements AutoCloseable {
   private final @Nullable QueryView view;
 
   /** {@code own} has the values of the statement's parameters. */
-  OpenQuery(Session session, EngineCalls engines, Confirmed confirmed, List<@Nullable Object> own) {
+  OpenQuery(
+      StatementHost host, EngineCalls engines, Confirmed confirmed, List<@Nullable Object> own) {
     confirmed.plan().constantErrors().raise(own);
-    this.session = session;
+    this.host = host;
     this.engines = engines;
     this.own = own;
-    this.cancellation = session.cancellation();
+    this.cancellation = host.state().cancellation();
     this.view =
         confirmed.plan().statement().tableIds().length == 0
                 && (!confirmed.plan().callsRoutines() || confirmed.point() == null)
             ? null
-            : CallerSnapshot.viewFor(confirmed, session.transaction());
+            : CallerSnapshot.viewFor(confirmed, host.transaction());
     this.confirmed =
         view == null
             ? confirmed
@@ -57,7 +58,7 @@ final class OpenQuery implements AutoCloseable {
         RowSource.whenNeeded(
             () ->
                 engines.runsHere(plan)
-                    ? new LocalQuery(session, engines, confirmed)
+                    ? new LocalQuery(host, engines, confirmed)
                         .open(arguments(plan, own), call.asValues() ? null : fields)
                     : RowSource.of(dispatch(confirmed, invocation(arguments(plan, own), call))),
             this::close);
@@ -70,7 +71,7 @@ final class OpenQuery implements AutoCloseable {
         new Confirmed(step, confirmed.runner(), confirmed.point(), confirmed.entries());
     List<@Nullable Object> arguments = arguments(step, count, rows);
     if (step.needsProxy() || step.statement().tableIds().length == 0) {
-      return new LocalQuery(session, engines, part).step(arguments);
+      return new LocalQuery(host, engines, part).step(arguments);
     }
     Invocation invocation = invocation(arguments, List.of()).forValues();
     // A locking read goes where its tables are, as a write does.
@@ -80,7 +81,7 @@ final class OpenQuery implements AutoCloseable {
 
   /** Takes the step's table before any row is read. Throws if the snapshot is then too old. */
   void lockTable(CachedPlan step) {
-    Transaction work = session.transaction().work();
+    Transaction work = host.transaction().work();
     if (!work.holds(requireNonNull(step.statement().target()).id(), step.statement().tableMode())) {
       lock(step, List.of(), new Request.Page(0, true), requireNonNull(confirmed.point()));
     }
@@ -88,7 +89,7 @@ final class OpenQuery implements AutoCloseable {
 
   /** Returns the newest states of those rows that it could lock. */
   List<@Nullable Object[]> lock(CachedPlan step, List<@Nullable Object[]> rows, Request.Page page) {
-    Transaction work = session.transaction().work();
+    Transaction work = host.transaction().work();
     return lock(step, rows, page, work.readPoint(step.statement().tableIds()));
   }
 
@@ -104,7 +105,7 @@ final class OpenQuery implements AutoCloseable {
 
   /** If the attempt fails, the locks that it took are freed. */
   <T> T allOrNothing(Supplier<T> attempt) {
-    return session.transaction().work().allOrNothing(attempt);
+    return host.transaction().work().allOrNothing(attempt);
   }
 
   private List<@Nullable Object> arguments(CachedPlan step, @Nullable Long count, List<?> rows) {

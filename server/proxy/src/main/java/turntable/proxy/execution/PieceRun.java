@@ -26,8 +26,7 @@ import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.plan.PiecedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.sql.bind.LateRows;
 import turntable.sql.bind.Pieces;
 import turntable.sql.memory.WorkMemory;
@@ -43,7 +42,7 @@ import turntable.sql.type.SqlType;
  * One run of the queries that a statement's {@link Pieces} leave to the proxy. It must be closed.
  */
 final class PieceRun implements AutoCloseable {
-  private final Session session;
+  private final StatementHost host;
   private final EngineCalls engines;
   final PiecedPlan plan;
   private final CallerSnapshot own;
@@ -59,20 +58,20 @@ final class PieceRun implements AutoCloseable {
   private boolean started;
 
   PieceRun(
-      Session session,
+      StatementHost host,
       EngineCalls engines,
       Confirmed statement,
       List<@Nullable Object> given,
       Environment base) {
-    this.session = session;
+    this.host = host;
     this.engines = engines;
-    this.plan = statement.plan().pieces(session.services().dispatcher().division());
-    this.own = new CallerSnapshot(session.transaction());
+    this.plan = statement.plan().pieces(host.services().dispatcher().division());
+    this.own = new CallerSnapshot(host.transaction());
     this.confirmed = own.applyTo(statement);
     this.environment =
         base instanceof CallerSnapshot.Around
             ? base
-            : new CallerSnapshot.Around(new PresentSettings(base, session), own);
+            : new CallerSnapshot.Around(new PresentSettings(base, host), own);
     this.arguments = new ArrayList<>(given);
     this.saved =
         plan.bound().saved().stream()
@@ -105,14 +104,11 @@ final class PieceRun implements AutoCloseable {
   }
 
   /** The whole answer of a query. */
-  static Result read(Session session, EngineCalls engines, Confirmed query, Invocation invocation) {
+  static Result read(
+      StatementHost host, EngineCalls engines, Confirmed query, Invocation invocation) {
     try (PieceRun run =
         new PieceRun(
-            session,
-            engines,
-            query,
-            invocation.parameters(),
-            new StatementContext(session, query.entries()))) {
+            host, engines, query, invocation.parameters(), host.environment(query.entries()))) {
       List<@Nullable Object[]> rows =
           run.open(requireNonNull(run.plan.bound().here().rows()), Map.of())
               .atLeast(invocation.wantedRows());
@@ -156,24 +152,21 @@ final class PieceRun implements AutoCloseable {
     IntFunction<DataSource> data = slot -> opened.computeIfAbsent(slot, _ -> source(slot, given));
     long[] tables = confirmed.plan().statement().tableIds();
     ValueRows rows =
-        session
-            .nesting()
+        host.nesting()
             .whileUsing(
                 tables,
                 () ->
                     ValueRows.of(
                         plan.prepared(
                                 query,
-                                session.services().kernel(),
+                                host.services().kernel(),
                                 slot -> data.apply(slot).estimatedRows())
                             .open(data, arguments, environment)));
     // A session is for one thread.
     return new ValueRows(
         () ->
             Resources.withoutHelpers(() ->
-                    session
-                        .nesting()
-                        .whileUsing(tables, () -> Optional.ofNullable(rows.lots().get())))
+                    host.nesting().whileUsing(tables, () -> Optional.ofNullable(rows.lots().get())))
                 .orElse(null),
         rows::close);
   }
@@ -215,7 +208,7 @@ final class PieceRun implements AutoCloseable {
     }
     Source.Role role = whole.sources().get(slot).role();
     return role == Source.Role.SYSTEM
-        ? LocalQuery.systemView(whole.relations().get(slot), session, environment)
+        ? LocalQuery.systemView(whole.relations().get(slot), host, environment)
         : given.getOrDefault(role, new MemorySource(List.of()));
   }
 

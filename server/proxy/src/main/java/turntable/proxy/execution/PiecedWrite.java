@@ -42,8 +42,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.PiecedPlan;
 import turntable.proxy.planning.IndexRights;
 import turntable.proxy.planning.Planning.Confirmed;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.trigger.WriteTriggers;
 import turntable.sql.SqlException;
@@ -100,7 +99,7 @@ final class PiecedWrite {
   /** Whether no row's DO UPDATE can matter to the insert of a later row. */
   final boolean upsertsInLots;
 
-  private final Session session;
+  private final StatementHost host;
 
   private final LongSet ownStamps = new LongOpenHashSet();
   private long sentRows;
@@ -135,7 +134,7 @@ final class PiecedWrite {
   private final long overtakenAtFirst;
 
   private PiecedWrite(
-      Session session,
+      StatementHost host,
       Confirmed confirmed,
       PieceRun run,
       long wantedRows,
@@ -143,7 +142,7 @@ final class PiecedWrite {
       BiFunction<Confirmed, Invocation, Result> writer) {
     this.wantedRows = wantedRows;
     this.early = early;
-    this.session = session;
+    this.host = host;
     this.confirmed = confirmed;
     this.run = run;
     this.writer = writer;
@@ -169,12 +168,12 @@ final class PiecedWrite {
             && table.definition() instanceof Definition.Table stored
             && stored.uniqueKeys().stream().allMatch(key -> key.computed() == null);
     this.keyPlaces = keyPlaces(table);
-    Rights rights = session.roles().rights(confirmed.entries());
+    Rights rights = host.state().rights(confirmed.entries());
     this.indexRights =
         rights.lacksAnyForIndexes(confirmed.plan().bound().uses())
             ? IndexRights.lackedFor(table, rights)
             : null;
-    this.statementsBefore = session.nesting().statements();
+    this.statementsBefore = host.nesting().statements();
     if (confirmed.runner() instanceof QueryView view
         && view.isOvertaken(table.id())
         && !program.command().locksOnly()) {
@@ -188,7 +187,7 @@ final class PiecedWrite {
    * {@code early} is as in {@link Call}.
    */
   static Result run(
-      Session session,
+      StatementHost host,
       EngineCalls engines,
       Confirmed confirmed,
       Invocation invocation,
@@ -197,13 +196,13 @@ final class PiecedWrite {
       ToLongFunction<PiecedWrite> work) {
     try (PieceRun run =
         new PieceRun(
-            session,
+            host,
             engines,
             confirmed,
             invocation.parameters(),
-            new StatementContext(session, confirmed.entries()))) {
+            host.environment(confirmed.entries()))) {
       PiecedWrite write =
-          new PiecedWrite(session, confirmed, run, invocation.wantedRows(), early, writer);
+          new PiecedWrite(host, confirmed, run, invocation.wantedRows(), early, writer);
       try {
         long count = write.finish(work);
         return run.answer(write.answer(null), count, invocation);
@@ -294,7 +293,7 @@ final class PiecedWrite {
           }
           flush.run();
         };
-    session.nesting().whileWriting(table.id(), lockAll, flush, () -> overtaken++, toTheEnd);
+    host.nesting().whileWriting(table.id(), lockAll, flush, () -> overtaken++, toTheEnd);
   }
 
   private void lockGathered() {
@@ -566,7 +565,7 @@ final class PiecedWrite {
       return;
     }
     if (!mayCheck) {
-      session.roles().rights(confirmed.entries()).requireForChecks(confirmed.plan().bound().uses());
+      host.state().rights(confirmed.entries()).requireForChecks(confirmed.plan().bound().uses());
       mayCheck = true;
     }
     for (@Nullable Object[] broken :
@@ -574,7 +573,7 @@ final class PiecedWrite {
       earlier.run();
       send(
               pieces.write(),
-              session.transaction().work(),
+              host.transaction().work(),
               Collections.singletonList(change),
               (String) broken[0])
           .close();
@@ -586,9 +585,7 @@ final class PiecedWrite {
     if (indexRights != null && change.newRow() != null) {
       // A row that moves is new to its partition's indexes.
       indexRights.requireFor(
-          triggers.moves(change) ? null : change.oldRow(),
-          change.row(),
-          new StatementContext(session));
+          triggers.moves(change) ? null : change.oldRow(), change.row(), host.environment());
     }
   }
 
@@ -605,7 +602,7 @@ final class PiecedWrite {
   }
 
   Result send(int piece, List<@Nullable Object[]> changes) {
-    return send(piece, session.transaction().work(), changes, null);
+    return send(piece, host.transaction().work(), changes, null);
   }
 
   /** A change that waits to be written. */
@@ -633,7 +630,7 @@ final class PiecedWrite {
     } catch (SqlException error) {
       if (lot.isEmpty()
           || !FailingRow.mayCause(error)
-          || (early == null && lot.getFirst().notices() == session.notices().mark())) {
+          || (early == null && lot.getFirst().notices() == host.notices().mark())) {
         throw error;
       }
       FailingRow<T> first =
@@ -642,13 +639,13 @@ final class PiecedWrite {
               : FailingRow.among(
                   lot,
                   error.state() == SqlState.LOCK_NOT_AVAILABLE
-                      ? part -> session.cancellation().outOfPatience(() -> attempt.apply(part))
+                      ? part -> host.state().cancellation().outOfPatience(() -> attempt.apply(part))
                       : attempt,
                   written);
       if (first == null) {
         throw error;
       }
-      session.notices().dropAfter(first.row().notices());
+      host.notices().dropAfter(first.row().notices());
       throw first.error();
     }
     written.accept(lot, result);
@@ -749,7 +746,7 @@ final class PiecedWrite {
     ReadPoint point =
         sentAny
                 || (confirmed.runner() instanceof QueryView && program.fires() != null)
-                || session.nesting().statements() != statementsBefore
+                || host.nesting().statements() != statementsBefore
             ? runner.readPoint(piece.statement().tableIds())
             : confirmed.point();
     Confirmed part = new Confirmed(piece, runner, point, confirmed.entries());

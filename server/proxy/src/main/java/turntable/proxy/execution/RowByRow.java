@@ -15,8 +15,7 @@ import turntable.proxy.plan.SteppedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowSource;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RowSteps;
@@ -26,14 +25,13 @@ import turntable.sql.parse.Parser;
 import turntable.sql.syntax.Query;
 
 /** Runs the queries whose clients could tell if all their rows were made and locked in one go. */
-public record RowByRow(Session session, EngineCalls engines, Writes writes) {
-  public static SteppedPlan stepsOf(CachedPlan plan, Session session, Entries entries) {
+public record RowByRow(StatementHost host, EngineCalls engines, Writes writes) {
+  public static SteppedPlan stepsOf(CachedPlan plan, StatementHost host, Entries entries) {
     return plan.stepped(() ->
         SteppedPlan.of(
             plan,
-            (Query)
-                Parser.parse(plan.statement().text(), session.database().name()).getFirst().tree(),
-            session.names(entries, List.of()).dependingOn(plan.parameters())));
+            (Query) Parser.parse(plan.statement().text(), host.databaseName()).getFirst().tree(),
+            host.names(entries, List.of()).dependingOn(plan.parameters())));
   }
 
   /** Null if one go serves. {@code own} has the values of the statement's parameters. */
@@ -66,8 +64,7 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
     // The proxy opens a table only as rows are taken, maybe after the transaction's next write.
     boolean opensLate = engines.runsHere(plan) && plan.statement().tableIds().length > 0;
     return inParts && !plan.writes() && (call.firstRows() == 0 || opensLate)
-        ? new Outcome.Rows(
-            fields, new OpenQuery(session, engines, confirmed, own).rows(fields, call))
+        ? new Outcome.Rows(fields, new OpenQuery(host, engines, confirmed, own).rows(fields, call))
         : null;
   }
 
@@ -111,24 +108,24 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
         call.asValues()
             ? ValueRows.encode(lot, null)
             : forCursor
-                ? ZoneChanges.encode(lot, fields, new StatementContext(session))
-                : new RowFormat(fields, new StatementContext(session)).encode(lot);
+                ? ZoneChanges.encode(lot, fields, host.environment())
+                : new RowFormat(fields, host.environment()).encode(lot);
   }
 
   private SteppedRows stepped(
       Confirmed confirmed,
       List<@Nullable Object> own,
       Function<List<@Nullable Object[]>, Chunk> encoding) {
-    SteppedPlan steps = stepsOf(confirmed.plan(), session, confirmed.entries());
+    SteppedPlan steps = stepsOf(confirmed.plan(), host, confirmed.entries());
     steps.locks().forEach(writes::requireWritable);
-    OpenQuery query = new OpenQuery(session, engines, confirmed, own);
+    OpenQuery query = new OpenQuery(host, engines, confirmed, own);
     try {
       steps.locks().forEach(query::lockTable);
     } catch (RuntimeException failure) {
       query.close();
       throw failure;
     }
-    return new SteppedRows(session, query, steps, encoding);
+    return new SteppedRows(host, query, steps, encoding);
   }
 
   /** As with a write, an error in any row comes before the first is sent. */

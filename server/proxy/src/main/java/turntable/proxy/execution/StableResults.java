@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.session.Circumstances;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.RoutineCall;
@@ -29,10 +29,10 @@ public final class StableResults {
   public @Nullable Object of(
       RoutineCall call,
       @Nullable Object[] arguments,
-      Session session,
+      StatementHost host,
       Supplier<@Nullable Object> run) {
     List<@Nullable Object> given = Arrays.asList(arguments.clone());
-    long effects = session.nesting().effects();
+    long effects = host.nesting().effects();
     Known known = last.get(call.id());
     if (known != null
         && known.effects() == effects
@@ -45,7 +45,7 @@ public final class StableResults {
     // Equal lists may differ in their bounds, or in their fields' names.
     if (given.stream().noneMatch(List.class::isInstance)
         && ValueSizes.of(given) + ValueSizes.of(value) < WorkMemory.LARGE_BYTES) {
-      last.put(call.id(), new Known(call, given, effects, new Circumstances(session), value));
+      last.put(call.id(), new Known(call, given, effects, host.circumstances(), value));
     }
     return value;
   }

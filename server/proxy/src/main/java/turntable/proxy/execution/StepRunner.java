@@ -23,8 +23,7 @@ import turntable.proxy.plan.Refusals;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.session.Nesting;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -55,7 +54,7 @@ public final class StepRunner {
   /** A probe may fail on rows that the statement never reads, or be refused by its engine. */
   private static final Set<String> PROBES_OWN_ERRORS = Set.of("0A", "21", "22", "23", "42", "55");
 
-  private final Session session;
+  private final StatementHost host;
   private final EngineCalls engines;
   private final Writes writes;
   private final Confirmed confirmed;
@@ -66,17 +65,17 @@ public final class StepRunner {
   private @Nullable Result answer;
 
   public StepRunner(
-      Session session,
+      StatementHost host,
       EngineCalls engines,
       Writes writes,
       Confirmed confirmed,
       List<@Nullable Object> own) {
-    this.session = session;
+    this.host = host;
     this.engines = engines;
-    this.late = new LateLocks(session);
+    this.late = new LateLocks(host);
     this.writes = writes;
     this.confirmed = confirmed;
-    this.environment = new StatementContext(session, confirmed.entries());
+    this.environment = host.environment(confirmed.entries());
     this.parameters = withNoRowsPassed(confirmed.plan(), own);
   }
 
@@ -94,13 +93,10 @@ public final class StepRunner {
   public Result run(AfterWrites.Queue queue, Call call) {
     Refusals.ofWrite(confirmed.plan());
     confirmed.plan().steps().forEach(step -> step.plan().constantErrors().raise(parameters));
-    try (CallerSnapshot snapshot = new CallerSnapshot(session.transaction())) {
+    try (CallerSnapshot snapshot = new CallerSnapshot(host.transaction())) {
       Confirmed whole =
           new Confirmed(
-              confirmed.plan(),
-              session.transaction().work(),
-              confirmed.point(),
-              confirmed.entries());
+              confirmed.plan(), host.transaction().work(), confirmed.point(), confirmed.entries());
       boolean calls =
           WriteSteps.readsBehindWrites(
                   confirmed.plan().steps().stream().map(CachedPlan.Step::step).toList())
@@ -159,7 +155,7 @@ public final class StepRunner {
    * that, and any other must not take such a row for one that is gone.
    */
   private void runUnseenBy(List<CachedPlan.Step> later, Runner before, Runnable step) {
-    Nesting nesting = session.nesting();
+    Nesting nesting = host.nesting();
     long calls = nesting.calls();
     Set<Long> written = new HashSet<>();
     Runnable watched = step;
@@ -196,7 +192,7 @@ public final class StepRunner {
    */
   private boolean isNeeded(CachedPlan.Step step, Runner before, AfterWrites.Queue queue) {
     CachedPlan probe = step.probe();
-    if (probe == null || session.services().dispatcher().division() == Division.FIRST) {
+    if (probe == null || host.services().dispatcher().division() == Division.FIRST) {
       return true;
     }
     try (Result result = dispatch(probe, before, queue, List.of(true), Long.MAX_VALUE, null)) {
@@ -252,7 +248,7 @@ public final class StepRunner {
         plan.sessionValues().calls().stream()
             .noneMatch(each -> Exprs.any(each, RowsInStep::isLastValue));
     return mayMove && (late.anyWaitsFor(plan) || (plan.writes() && earlyOf(step, call) != null))
-        ? plan.inProxy(session.services().dispatcher().division())
+        ? plan.inProxy(host.services().dispatcher().division())
         : plan;
   }
 
@@ -282,13 +278,13 @@ public final class StepRunner {
     Confirmed step =
         new Confirmed(
             plan,
-            plan.callsRoutines() || !plan.writes() ? before : session.transaction().work(),
+            plan.callsRoutines() || !plan.writes() ? before : host.transaction().work(),
             confirmed.point(),
             confirmed.entries());
     List<@Nullable Object> arguments =
         plan.sessionValues().calls().isEmpty()
             ? new ArrayList<>(parameters)
-            : new StatementContext(session, confirmed.entries())
+            : host.environment(confirmed.entries())
                 .withSessionValues(parameters, plan.sessionValues(), drawnBetweenRowsOf(plan));
     if (plan.isInProxy()) {
       plan.lateParameters()

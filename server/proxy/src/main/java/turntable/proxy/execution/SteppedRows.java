@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.plan.SteppedPlan;
 import turntable.proxy.rows.RowSource;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.pack.RowCount;
 import turntable.sql.type.Types;
@@ -19,7 +19,7 @@ import turntable.sql.type.Types;
  * The answer of a query that runs as {@link RowSteps}. It does no more than its reader asks for.
  */
 final class SteppedRows implements RowSource {
-  private final Session session;
+  private final StatementHost host;
   private final OpenQuery query;
   private final SteppedPlan plan;
   private final Function<List<@Nullable Object[]>, Chunk> encoding;
@@ -38,11 +38,11 @@ final class SteppedRows implements RowSource {
   private @Nullable Object @Nullable [] last;
 
   SteppedRows(
-      Session session,
+      StatementHost host,
       OpenQuery query,
       SteppedPlan plan,
       Function<List<@Nullable Object[]>, Chunk> encoding) {
-    this.session = session;
+    this.host = host;
     this.query = query;
     this.plan = plan;
     this.encoding = encoding;
@@ -66,7 +66,7 @@ final class SteppedRows implements RowSource {
         query,
         plan,
         counts[0] == null ? null : Long.valueOf(toGive == 0 ? 0 : toSkip + toGive),
-        session.services().memory().open("the rows of this cursor"));
+        host.services().memory().open("the rows of this cursor"));
   }
 
   @Override
@@ -84,7 +84,7 @@ final class SteppedRows implements RowSource {
       if ((toGive == 0 && last == null) || found.peek(1).isEmpty()) {
         return null;
       }
-      session.checkCancelled();
+      host.checkCancelled();
       List<@Nullable Object[]> rows = toGive > 0 ? within(found, wanted) : ties(found, wanted);
       long skipped = Math.min(toSkip, rows.size());
       toSkip -= skipped;

@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.fleet.Supplies;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.proxy.trigger.EventQueue;
 import turntable.proxy.trigger.Firing;
@@ -44,7 +44,7 @@ final class TriggeredWrite {
     }
   }
 
-  private final Session session;
+  private final StatementHost host;
   private final PiecedWrite write;
   private final WriteTriggers triggers;
   private final List<Definition.TableColumn> columns;
@@ -57,14 +57,14 @@ final class TriggeredWrite {
 
   private long count;
 
-  TriggeredWrite(Session session, PiecedWrite write, EventQueue events) {
+  TriggeredWrite(StatementHost host, PiecedWrite write, EventQueue events) {
     Entries entries = write.confirmed.entries();
-    this.session = session;
+    this.host = host;
     this.write = write;
-    this.unsent = new WaitingRows<>(session, this::writeLot);
+    this.unsent = new WaitingRows<>(host, this::writeLot);
     this.triggers =
         new WriteTriggers(
-            new Firing(session, entries, write.plan.formulas(entries), write::onSnapshot),
+            new Firing(host, entries, write.plan.formulas(entries), write::onSnapshot),
             Objects.requireNonNullElse(
                 write.program.fires(), new Program.Fires(write.table.id(), List.of(), List.of())),
             events,
@@ -170,7 +170,7 @@ final class TriggeredWrite {
 
   private Passed passed(Change change, Trigger.Event meant, @Nullable Object[] forWriter) {
     return new Passed(
-        change, meant, forWriter, write.firstColumn() + columns.size(), session.notices().mark());
+        change, meant, forWriter, write.firstColumn() + columns.size(), host.notices().mark());
   }
 
   private void hold(Passed passed) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.session.Circumstances;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.sql.memory.ValueSizes;
 
 /**
@@ -15,7 +15,7 @@ import turntable.sql.memory.ValueSizes;
  * Later notices wait with it.
  */
 final class WaitingRows<T> implements AutoCloseable {
-  private final Session session;
+  private final StatementHost host;
   private final Consumer<List<T>> finish;
   private List<T> rows = new ArrayList<>();
   private long bytes;
@@ -23,8 +23,8 @@ final class WaitingRows<T> implements AutoCloseable {
   /** Null if no row waits. */
   private @Nullable Circumstances own;
 
-  WaitingRows(Session session, Consumer<List<T>> finish) {
-    this.session = session;
+  WaitingRows(StatementHost host, Consumer<List<T>> finish) {
+    this.host = host;
     this.finish = finish;
   }
 
@@ -34,8 +34,8 @@ final class WaitingRows<T> implements AutoCloseable {
       flush();
     }
     if (own == null) {
-      own = new Circumstances(session);
-      session.notices().hold();
+      own = host.circumstances();
+      host.notices().hold();
     }
     rows.add(row);
     bytes += ValueSizes.of(Arrays.asList(change));
@@ -54,7 +54,7 @@ final class WaitingRows<T> implements AutoCloseable {
       try {
         then.resume(() -> finish.accept(lot));
       } finally {
-        session.notices().release();
+        host.notices().release();
       }
     }
   }
@@ -64,7 +64,7 @@ final class WaitingRows<T> implements AutoCloseable {
   public void close() {
     if (own != null) {
       own = null;
-      session.notices().release();
+      host.notices().release();
     }
   }
 }

@@ -17,7 +17,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Refusals;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.planning.Planning.Confirmed;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -30,16 +30,19 @@ import turntable.sql.schema.Definition;
 
 /** Runs one attempt of a statement that writes or locks rows, with the work that it sets off. */
 final class Writes {
-  private final Session session;
+  private final StatementHost host;
   private final TransactionState transaction;
   private final EngineCalls engines;
   private final AfterWrites after;
   private final Supplier<AfterWrites.Queue> queues;
 
   Writes(
-      Session session, EngineCalls engines, AfterWrites after, Supplier<AfterWrites.Queue> queues) {
-    this.session = session;
-    this.transaction = session.transaction();
+      StatementHost host,
+      EngineCalls engines,
+      AfterWrites after,
+      Supplier<AfterWrites.Queue> queues) {
+    this.host = host;
+    this.transaction = host.transaction();
     this.engines = engines;
     this.after = after;
     this.queues = queues;
@@ -66,7 +69,7 @@ final class Writes {
       return inTransaction(
           call.place(),
           true,
-          queue -> new StepRunner(session, engines, this, confirmed, arguments).run(queue, call));
+          queue -> new StepRunner(host, engines, this, confirmed, arguments).run(queue, call));
     } catch (RerunException rerun) {
       undo.run();
       throw rerun;
@@ -84,7 +87,7 @@ final class Writes {
       Invocation invocation,
       AfterWrites.Queue queue,
       @Nullable Consumer<List<@Nullable Object[]>> early) {
-    session.nesting().noteInner(write.plan().statement());
+    host.nesting().noteInner(write.plan().statement());
     if (!write.plan().firesTriggers()) {
       queue.events().beginWrite(null);
     }
@@ -93,7 +96,7 @@ final class Writes {
           (piece, rows) ->
               queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched));
       return PiecedWrite.run(
-          session,
+          host,
           engines,
           write,
           invocation,
@@ -101,9 +104,8 @@ final class Writes {
           early,
           pieced ->
               write.plan().firesTriggers()
-                  ? new TriggeredWrite(session, pieced, queue.events())
-                      .writeAll(invocation.supplied())
-                  : CallingWrite.writeAll(session, pieced, invocation.supplied()));
+                  ? new TriggeredWrite(host, pieced, queue.events()).writeAll(invocation.supplied())
+                  : CallingWrite.writeAll(host, pieced, invocation.supplied()));
     }
     Confirmed staged =
         write.runner() instanceof EarlyWrite
@@ -125,7 +127,7 @@ final class Writes {
 
   Confirmed inProxy(Confirmed write) {
     return new Confirmed(
-        write.plan().inProxy(session.services().dispatcher().division()),
+        write.plan().inProxy(host.services().dispatcher().division()),
         write.runner(),
         write.point(),
         write.entries());
@@ -139,7 +141,7 @@ final class Writes {
    */
   Result inTransaction(Place place, boolean repeatable, Function<AfterWrites.Queue, Result> steps) {
     boolean alone = ownsWork(place);
-    long calls = session.nesting().calls();
+    long calls = host.nesting().calls();
     transaction.work();
     AfterWrites.Queue queue = queues.get();
     try {
@@ -152,10 +154,10 @@ final class Writes {
       }
       if (alone) {
         if (!transaction.checks().waiting().isEmpty()) {
-          session.clock().endTimeout();
+          host.endTimeout();
         }
         queue.runDeferred(true);
-        if (session.nesting().calls() == calls) {
+        if (host.nesting().calls() == calls) {
           transaction.commitWork();
         }
       }
@@ -177,14 +179,13 @@ final class Writes {
   }
 
   void requireWritable(CachedPlan plan) {
-    if (session.transaction().modes().readOnly() && drawsFromLastingSequence(plan)) {
-      session.transaction().modes().requireWritable("nextval()");
+    if (host.transaction().modes().readOnly() && drawsFromLastingSequence(plan)) {
+      host.transaction().modes().requireWritable("nextval()");
     }
     if (plan.bound().program() instanceof Program.Write<Plan> write) {
       Refusals.ofWrite(plan);
       if (!plan.bound().relations().get(write.target()).schema().startsWith(Scope.TEMP)) {
-        session
-            .transaction()
+        host.transaction()
             .modes()
             .requireWritable(
                 write.command().locksOnly() ? "SELECT FOR UPDATE" : write.command().name());

@@ -10,8 +10,7 @@ import turntable.engineapi.Values;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowSource;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.type.Environment;
 import turntable.sql.type.IntervalStyle;
@@ -25,7 +24,7 @@ import turntable.sql.type.TypeKind;
 public final class ZoneChanges {
   private static final Field AS_IT_IS = Field.of("", SqlType.of(TypeKind.BYTEA)).inFormat(true);
 
-  private final Session session;
+  private final StatementHost host;
   private final List<Field> fields;
   private final boolean hasValues;
   private final ZoneId first;
@@ -37,17 +36,17 @@ public final class ZoneChanges {
   /** The zone in which a cursor began, and whether its session has had another since. */
   public record Carried(String first, boolean changed) {}
 
-  public ZoneChanges(Session session, Answer answer) {
-    this(session, answer, session.settings().values().zone());
+  public ZoneChanges(StatementHost host, Answer answer) {
+    this(host, answer, host.settings().zone());
   }
 
-  public ZoneChanges(Session session, Answer answer, Carried carried) {
-    this(session, answer, ZoneId.of(carried.first()));
+  public ZoneChanges(StatementHost host, Answer answer, Carried carried) {
+    this(host, answer, ZoneId.of(carried.first()));
     changed |= carried.changed();
   }
 
-  private ZoneChanges(Session session, Answer answer, ZoneId first) {
-    this.session = session;
+  private ZoneChanges(StatementHost host, Answer answer, ZoneId first) {
+    this.host = host;
     this.fields = Objects.requireNonNullElse(answer.fields(), List.of());
     this.hasValues = answer.hasRecordsAsValues() && fields.stream().anyMatch(ZoneChanges::isRecord);
     this.first = first;
@@ -69,8 +68,8 @@ public final class ZoneChanges {
     return fields.stream().map(field -> isRecord(field) ? AS_IT_IS : field).toList();
   }
 
-  static List<@Nullable Object[]> decode(Chunk chunk, List<Field> fields, Session session) {
-    NewestLabels labels = labels(session);
+  static List<@Nullable Object[]> decode(Chunk chunk, List<Field> fields, StatementHost host) {
+    NewestLabels labels = labels(host);
     List<@Nullable Object[]> rows = new RowFormat(carrying(fields), labels).decode(chunk);
     restoreRecords(rows, fields, labels);
     return rows;
@@ -83,7 +82,7 @@ public final class ZoneChanges {
 
   /** Whether {@link #applyTo} now leaves the records as values, which a routine needs whole. */
   public boolean leavesRecords() {
-    return hasValues && session.nesting().isInside();
+    return hasValues && host.nesting().isInside();
   }
 
   private static boolean isRecord(Field field) {
@@ -107,8 +106,8 @@ public final class ZoneChanges {
   public void noteZone() {
     // Text in one style of intervals can be read in any, so the first need not be known.
     changed |=
-        !session.settings().values().zone().equals(first)
-            || session.settings().values().intervalStyle() != IntervalStyle.POSTGRES;
+        !host.settings().zone().equals(first)
+            || host.settings().intervalStyle() != IntervalStyle.POSTGRES;
   }
 
   public Chunk applyTo(Chunk chunk) {
@@ -119,7 +118,7 @@ public final class ZoneChanges {
     List<@Nullable Object[]> rows = format(fields, false).decode(chunk);
     boolean showsRecords = hasValues && !leavesRecords();
     if (showsRecords) {
-      restoreRecords(rows, fields, labels(session));
+      restoreRecords(rows, fields, labels(host));
     }
     List<Field> shown = new ArrayList<>(shownFields());
     for (int i = 0; showsRecords && fetched != null && i < shown.size(); i++) {
@@ -160,12 +159,12 @@ public final class ZoneChanges {
     if (!mayShowLabels()) {
       return fields;
     }
-    NewestLabels labels = labels(session);
+    NewestLabels labels = labels(host);
     return fields.stream().map(field -> field.withType(labels.of(field.type()))).toList();
   }
 
-  private static NewestLabels labels(Session session) {
-    return new NewestLabels(new StatementContext(session), session.transaction().entries());
+  private static NewestLabels labels(StatementHost host) {
+    return new NewestLabels(host.environment(), host.transaction().entries());
   }
 
   private RowFormat format(List<Field> typed, boolean withRecords) {
@@ -179,6 +178,6 @@ public final class ZoneChanges {
                     ? field
                     : AS_IT_IS)
             .toList(),
-        new StatementContext(session));
+        host.environment());
   }
 }

@@ -99,7 +99,7 @@ public final class RoutineRunner implements Nesting.Routines {
         && session.transaction().view().sight() == Sight.ISOLATED) {
       return snapshot
           .results()
-          .of(call, arguments, session, () -> run(call, code, arguments, snapshot, false));
+          .of(call, arguments, session.host(), () -> run(call, code, arguments, snapshot, false));
     }
     try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
       return run(call, code, arguments, own, false);

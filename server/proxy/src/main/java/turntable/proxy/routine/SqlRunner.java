@@ -269,7 +269,12 @@ final class SqlRunner {
           plan,
           environment ->
               NestedRows.here(
-                  plan, statement.arguments(), most, environment, session, routines.executor));
+                  plan,
+                  statement.arguments(),
+                  most,
+                  environment,
+                  session.host(),
+                  routines.executor));
     }
 
     RetryBudget.current().goOnToNext();
@@ -294,7 +299,7 @@ final class SqlRunner {
         most,
         keepsWritten,
         snapshot,
-        session,
+        session.host(),
         routines.executor);
   }
 
@@ -316,7 +321,7 @@ final class SqlRunner {
                 asValues,
                 snapshot,
                 null))) {
-      NestedRows rows = NestedRows.of(answer, asValues, most, session).whole();
+      NestedRows rows = NestedRows.of(answer, asValues, most, session.host()).whole();
       String tag = answer.tag(rows.count());
       String last = tag.substring(tag.lastIndexOf(' ') + 1);
       return new NestedRows(
@@ -350,12 +355,12 @@ final class SqlRunner {
 
   private <T extends @Nullable Object> T here(CachedPlan plan, Function<Environment, T> work) {
     if (!plan.bound().uses().isEmpty()) {
-      authority().require(plan.bound().uses(), session.transaction().entries(), session);
+      authority().require(plan.bound().uses(), session.transaction().entries(), session.host());
     }
     return plan.callsRoutines()
             || plan.hasEffects()
             || (snapshot != null && plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE)
-        ? CallerSnapshot.<T>around(List.of(plan.bound()), session, snapshot, work)
+        ? CallerSnapshot.<T>around(List.of(plan.bound()), session.host(), snapshot, work)
         : work.apply(frame.environment());
   }
 

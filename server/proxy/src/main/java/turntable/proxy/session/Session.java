@@ -57,6 +57,7 @@ public final class Session implements AdvisoryLocks.Holder {
   private final StatementClock clock;
   private final Nesting nesting = new Nesting();
   private final Notices notices;
+  private final StatementHost host = new StatementHost(this);
 
   private long startTime = now();
   private final InetSocketAddress peer;
@@ -134,6 +135,10 @@ public final class Session implements AdvisoryLocks.Holder {
 
   public Services services() {
     return services;
+  }
+
+  public StatementHost host() {
+    return host;
   }
 
   public Client client() {

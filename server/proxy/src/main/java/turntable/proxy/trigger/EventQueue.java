@@ -15,7 +15,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.QueryView;
-import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.KeyChange;
 import turntable.proxy.transaction.Pending;
 import turntable.proxy.transaction.TransactionState;
@@ -43,7 +43,7 @@ public final class EventQueue {
 
   private record Kind(long relationOid, Trigger.Event event) {}
 
-  private final Session session;
+  private final StatementHost host;
   private final Deque<Pending> queue = new ArrayDeque<>(0);
 
   /** What the last write did to foreign keys, which some of its triggers go before. */
@@ -62,8 +62,8 @@ public final class EventQueue {
   /** The rows from before the statement, which its stable AFTER triggers read. */
   private @Nullable QueryView rowsBefore;
 
-  public EventQueue(Session session) {
-    this.session = session;
+  public EventQueue(StatementHost host) {
+    this.host = host;
   }
 
   /** The first write of the statement gives its view, if it has one. */
@@ -209,10 +209,10 @@ public final class EventQueue {
 
   /** Leaves it with the transaction if it is deferred, and says so. */
   private boolean putOff(TriggerEvent event) {
-    TransactionState transaction = session.transaction();
+    TransactionState transaction = host.transaction();
     boolean deferred = transaction.checks().defers(event.trigger());
     if (deferred) {
-      session.roles().requireFreeToDefer();
+      host.requireFreeToDefer();
       transaction.memory().chargeDeferred(event.bytes());
       transaction.setChecks(transaction.checks().plus(event));
     }
@@ -224,13 +224,13 @@ public final class EventQueue {
     if (event.tables() != null) {
       series.values().removeIf(each -> each.tables.equals(event.tables()));
     }
-    Item relation = session.transaction().entries().byOid(event.relationOid());
+    Item relation = host.transaction().entries().byOid(event.relationOid());
     if (relation != null) {
       relation.triggers().stream()
           .filter(each -> each.id() == event.trigger().id())
           .findAny()
-          .ifPresent(now ->
-              Firing.call(event.by(now), relation, session, begun ? this::rowsBefore : null));
+          .ifPresent(
+              now -> Firing.call(event.by(now), relation, host, begun ? this::rowsBefore : null));
     }
   }
 }

@@ -14,8 +14,7 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.TriggerFormulas;
-import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -32,18 +31,18 @@ import turntable.sql.type.Types;
 
 /** Tests and calls single triggers. */
 public record Firing(
-    Session session,
+    StatementHost host,
     Entries entries,
     TriggerFormulas formulas,
     UnaryOperator<Environment> inStatement) {
   /** For a statement that has no snapshot for its stable functions to share. */
-  public Firing(Session session, Entries entries, TriggerFormulas formulas) {
-    this(session, entries, formulas, UnaryOperator.identity());
+  public Firing(StatementHost host, Entries entries, TriggerFormulas formulas) {
+    this(host, entries, formulas, UnaryOperator.identity());
   }
 
   /** Those of a relation that are enabled for this session, in the order in which they fire. */
   Stream<Trigger> of(Item relation, Timing timing, Event event, boolean forEachRow) {
-    boolean replica = session.transaction().isReplica();
+    boolean replica = host.transaction().isReplica();
     return relation.triggers().stream()
         .filter(each ->
             each.timing() == timing
@@ -53,7 +52,7 @@ public record Firing(
   }
 
   Names names() {
-    return session.names(entries, List.of());
+    return host.names(entries, List.of());
   }
 
   /** Whether its WHEN clause lets it fire. */
@@ -63,7 +62,7 @@ public record Firing(
     }
     TriggerRows.Condition condition = formulas.condition(event.trigger(), relation, names());
     if (!condition.uses().isEmpty()) {
-      session.roles().rights(entries).requireAll(condition.uses());
+      host.state().rights(entries).requireAll(condition.uses());
     }
     @Nullable Object[] none = new Object[relation.rel().definition().columns().size()];
     List<@Nullable Object> rows = new ArrayList<>(2 * none.length);
@@ -79,22 +78,21 @@ public record Firing(
   }
 
   @Nullable Object evaluate(Expr formula, List<@Nullable Object> columns) {
-    return Folding.evaluate(
-        formula, columns, inStatement.apply(new StatementContext(session, entries)));
+    return Folding.evaluate(formula, columns, inStatement.apply(host.environment(entries)));
   }
 
   /** Returns the row that the function does. */
   static @Nullable Object @Nullable [] call(
-      TriggerEvent event, Item relation, Session session, @Nullable Supplier<QueryView> rows) {
-    session.checkCancelled();
+      TriggerEvent event, Item relation, StatementHost host, @Nullable Supplier<QueryView> rows) {
+    host.checkCancelled();
     if (event.trigger().action().functionId() == Trigger.SUPPRESS_REDUNDANT_UPDATES) {
       return unlessRedundant(event, relation);
     }
     long tableId =
         relation.partition() == null
             ? relation.id()
-            : PartitionTree.of(relation, session.transaction().entries()).table().id();
-    return session.nesting().fire(event, relation, tableId, rows);
+            : PartitionTree.of(relation, host.transaction().entries()).table().id();
+    return host.nesting().fire(event, relation, tableId, rows);
   }
 
   private static @Nullable Object @Nullable [] unlessRedundant(TriggerEvent event, Item relation) {
@@ -129,6 +127,6 @@ public record Firing(
     of(table, timing, Event.TRUNCATE, false)
         .map(trigger -> new TriggerEvent(table.oid(), trigger, Event.TRUNCATE, null, null, null))
         .filter(event -> holds(event, table))
-        .forEachOrdered(event -> call(event, table, session, null));
+        .forEachOrdered(event -> call(event, table, host, null));
   }
 }

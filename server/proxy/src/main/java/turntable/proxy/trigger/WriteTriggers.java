@@ -121,8 +121,7 @@ public final class WriteTriggers {
   }
 
   private Stream<TriggerEvent> ofStatement(Timing timing, Event event) {
-    if (firing.session().transaction().applying() != null
-        && !firing.session().nesting().isInside()) {
+    if (firing.host().transaction().applying() != null && !firing.host().nesting().isInside()) {
       return Stream.empty();
     }
     return of(named, timing, event, false).stream()
@@ -131,7 +130,7 @@ public final class WriteTriggers {
   }
 
   public void beforeStatement() {
-    if (firing.session().transaction().applying() == Applying.GATHERED) {
+    if (firing.host().transaction().applying() == Applying.GATHERED) {
       throw new SqlException(
           SqlState.TRIGGER_PROTOCOL_VIOLATED,
           "the triggers of \"" + named.name() + "\" need each change by itself");
@@ -142,7 +141,7 @@ public final class WriteTriggers {
       if (!series.begun) {
         series.begun = true;
         ofStatement(Timing.BEFORE, event)
-            .forEachOrdered(each -> Firing.call(each, named, firing.session(), () -> rowsBefore));
+            .forEachOrdered(each -> Firing.call(each, named, firing.host(), () -> rowsBefore));
       }
     }
   }
@@ -163,7 +162,7 @@ public final class WriteTriggers {
    * moves its row becomes a delete if the new partition's triggers turn the row away.
    */
   public @Nullable Change before(Change proposed, boolean mayMove) {
-    effectsBefore = firing.session().nesting().lastingEffects();
+    effectsBefore = firing.host().nesting().lastingEffects();
     Item holder = holderOf(proposed);
     Change change = holder == null ? proposed : inTurn(holder, Timing.BEFORE, proposed);
     if (change != null
@@ -205,8 +204,7 @@ public final class WriteTriggers {
       if (!firing.holds(event, relation)) {
         continue;
       }
-      @Nullable Object[] returned =
-          Firing.call(event, relation, firing.session(), () -> rowsBefore);
+      @Nullable Object[] returned = Firing.call(event, relation, firing.host(), () -> rowsBefore);
       boolean suppresses = trigger.action().functionId() == Trigger.SUPPRESS_REDUNDANT_UPDATES;
       if (returned == null) {
         if (suppresses && cleared) {
@@ -328,7 +326,7 @@ public final class WriteTriggers {
    * conditions see that row. BEFORE triggers that draw must stop at a row that fails.
    */
   public boolean goesAlone(Change change) {
-    if (firing.session().nesting().lastingEffects() != effectsBefore) {
+    if (firing.host().nesting().lastingEffects() != effectsBefore) {
       return true;
     }
     List<Trigger> triggers = new ArrayList<>();

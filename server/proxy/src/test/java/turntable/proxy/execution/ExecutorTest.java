@@ -46,7 +46,7 @@ class ExecutorTest {
   private final Session session = lone.session;
   private final Planning planning = new Planning(session);
   private final Executor executor =
-      new Executor(session, planning, new EarlyReads(session), new Cascade());
+      new Executor(session.host(), planning, new EarlyReads(session.host()), new Cascade());
   private final Item child = lone.createTable("child");
 
   /** What a write to the parent sets off. */
@@ -290,7 +290,7 @@ class ExecutorTest {
 
     @Override
     public EventQueue events() {
-      return new EventQueue(session);
+      return new EventQueue(session.host());
     }
 
     @Override
