@@ -30,3 +30,5 @@ SELECT * FROM events ORDER BY 1, 2;
 SELECT * FROM events_old ORDER BY 1, 2;
 SELECT public.fee_total(), public.to_cents(2.5);
 SELECT * FROM public.fee_log ORDER BY 1, 2;
+SELECT * FROM public.refunds ORDER BY id;
+SELECT pg_get_constraintdef(oid), convalidated FROM pg_constraint WHERE conname = 'positive';

@@ -121,3 +121,7 @@ END $$;
 CREATE TRIGGER each_row AFTER INSERT ON public.fees FOR EACH ROW WHEN (NEW.cents > 0) EXECUTE FUNCTION public.log_fee();
 CREATE TRIGGER each_statement BEFORE INSERT ON public.fees EXECUTE FUNCTION public.log_fee();
 CREATE PROCEDURE public.charge(amount numeric) LANGUAGE sql AS 'INSERT INTO public.fees (cents) VALUES (public.to_cents(amount))';
+
+CREATE TABLE public.refunds (id int PRIMARY KEY, cents bigint);
+INSERT INTO public.refunds VALUES (1, -5), (2, 5);
+ALTER TABLE public.refunds ADD CONSTRAINT positive CHECK (cents > 0) NOT VALID;

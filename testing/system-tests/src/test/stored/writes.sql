@@ -8,3 +8,4 @@ DELETE FROM books.accounts WHERE id = 3;
 REFRESH MATERIALIZED VIEW books.most_owed;
 CALL public.charge(7);
 DO $$ BEGIN ASSERT (SELECT count(*) FROM public.fee_log WHERE cents = 700) = 1; END $$;
+DO $$ BEGIN UPDATE public.refunds SET cents = -6 WHERE id = 1; ASSERT false; EXCEPTION WHEN check_violation THEN END $$;

@@ -7,9 +7,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -17,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.blob.ReplicatedStore;
 import turntable.cli.backup.Backup;
 import turntable.cli.cluster.ClusterDescription;
@@ -43,6 +50,16 @@ import turntable.table.upkeep.TailFlusher;
 class StoredClusterTest {
   private static final Path STORED = Path.of("src/test/stored");
   private static final String PASSWORD = "not a secret";
+
+  /** Several clients send these at once. One has a table on each engine. */
+  private static final List<String> TURNS =
+      List.of(
+          "BEGIN; UPDATE \"Odd Names\".twins SET n = n + 7654321 WHERE id = 1; COMMIT;",
+          "BEGIN; UPDATE books.accounts SET balance = balance + 3 WHERE id = 2;"
+              + " UPDATE books.payments SET amount = amount + 3 WHERE id = 21; COMMIT;");
+
+  private static final int TURN_TAKERS = 8;
+  private static final int TURNS_EACH = 15;
 
   /** The longest retention. A stored past can be read for so long after it was made. */
   private static final Duration KEPT = Duration.ofDays(3_650);
@@ -103,9 +120,10 @@ class StoredClusterTest {
     }
   }
 
-  @Test
-  void aStoredClusterKeepsItsSubscriptionAndItsPast() throws Exception {
-    try (EmbeddedCluster cluster = PortableCluster.start(unpack(STORED.resolve("fd38b102.zip")))) {
+  @ParameterizedTest
+  @ValueSource(strings = {"fd38b102.zip", "a4f7e0ac.zip"})
+  void aStoredClusterKeepsItsSubscriptionAndItsPast(String archive) throws Exception {
+    try (EmbeddedCluster cluster = PortableCluster.start(unpack(STORED.resolve(archive)))) {
       await(cluster, "SELECT state = 'disabled' FROM turntable.subscriptions");
       assertThat(ask(cluster, "SELECT sum(id) FROM public.subscribed")).isEqualTo("6");
       String then = Files.readString(root.resolve("past"));
@@ -173,11 +191,14 @@ class StoredClusterTest {
         List.of("tables.sql", "changes.sql", "only-here.sql", "questions.sql", "writes.sql")) {
       Files.copy(STORED.resolve(script), root.resolve(script));
     }
+    Files.writeString(
+        root.resolve("turns.sql"), String.join("\n", TURNS).repeat(TURN_TAKERS * TURNS_EACH));
     try (Server postgres = new Postgres()) {
       run(postgres, "tables.sql");
       run(postgres, "changes.sql");
       Files.writeString(root.resolve("answers-of-backup"), run(postgres, "questions.sql"));
       run(postgres, "changes.sql");
+      run(postgres, "turns.sql");
       Files.writeString(root.resolve("answers-of-cluster"), run(postgres, "questions.sql"));
     }
 
@@ -222,6 +243,7 @@ class StoredClusterTest {
     new Backup(root.resolve("backup")).restoreAsNew(kept, PortableCluster.layout(), PASSWORD);
     try (EmbeddedCluster cluster = PortableCluster.start(kept)) {
       run(cluster, "changes.sql");
+      takeTurns(cluster);
       Files.writeString(root.resolve("past"), makePast(cluster));
     }
     Files.writeString(kept.root().resolve("secret"), PASSWORD);
@@ -234,6 +256,27 @@ class StoredClusterTest {
     return server
         .client("psql", "-XAtq", "-v", "ON_ERROR_STOP=1", "-f", root.resolve(script).toString())
         .checked();
+  }
+
+  /** Leaves commits in the log that queued for a row, and were written together. */
+  private static void takeTurns(Server cluster) throws Exception {
+    Callable<Boolean> taker =
+        () -> {
+          try (Connection connection = cluster.connect();
+              Statement statement = connection.createStatement()) {
+            for (int i = 0; i < TURNS_EACH; i++) {
+              for (String turn : TURNS) {
+                statement.execute(turn);
+              }
+            }
+            return true;
+          }
+        };
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (var done : threads.invokeAll(Collections.nCopies(TURN_TAKERS, taker))) {
+        done.get();
+      }
+    }
   }
 
   /** Leaves a disabled subscription, which has copied two rows and followed a third. */
