@@ -37,6 +37,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Ends a test that hangs. The longest takes a few minutes on a small machine. -->
     <test.limit>20m</test.limit>
+    <!-- More options for the tests' JVMs. -->
+    <test.options/>
+    <test.reports>${project.build.directory}/surefire-reports</test.reports>
     <lint.excluded>.*/target/.*</lint.excluded>
     <!-- Messages are records that hold bytes, and stored formats name their own ordinals. -->
     <lint.flags>-XepExcludedPaths:${lint.excluded} -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</lint.flags>
@@ -191,11 +194,12 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.5</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss16m</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss16m ${test.options}</argLine>
             <environmentVariables>
               <TURNTABLE_REHEARSAL_SECONDS>0</TURNTABLE_REHEARSAL_SECONDS>
             </environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <reportsDirectory>${test.reports}</reportsDirectory>
             <properties>
               <configurationParameters>
                 junit.jupiter.execution.timeout.default = ${test.limit}
@@ -234,6 +238,35 @@
       </properties>
     </profile>
     <profile>
+      <!-- Tests what is already built and changes none of it, so that several runs can share it. -->
+      <id>built</id>
+      <properties>
+        <maven.main.skip>true</maven.main.skip>
+        <mdep.skip>true</mdep.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <skip>true</skip>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <!-- Real Spark as engine B, and its tests. -->
       <id>spark</id>
       <modules>
@@ -244,7 +277,7 @@
         <spark.test.options>-Xmx3g -Xss16m --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
           --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED
           --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/java.lang.invoke=ALL-UNNAMED
-          --add-opens=java.base/sun.util.calendar=ALL-UNNAMED</spark.test.options>
+          --add-opens=java.base/sun.util.calendar=ALL-UNNAMED ${test.options}</spark.test.options>
       </properties>
     </profile>
     <profile>

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 
@@ -17,16 +18,26 @@ public final class ProcessCluster implements Server {
   private static final String ENGINES =
       "-Dturntable.engines=" + System.getProperty("turntable.engines", "engines");
 
+  /** A release's {@code turntable} script, whose code caches start each process sooner. */
+  private static final @Nullable String LAUNCHER = System.getProperty("turntable.launcher");
+
+  private final @Nullable String launcher;
   private final ClusterDirectory directory;
   private final Map<String, String> variables;
 
-  /** To save time its nodes do not rehearse, so tests meet them as cold as they can be. */
+  /** To save time its nodes do not rehearse. */
   public ProcessCluster(Path root, String... sizeOptions) {
     this(root, Map.of(), sizeOptions);
   }
 
   /** Its commands run with these further {@code variables}. */
   public ProcessCluster(Path root, Map<String, String> variables, String... sizeOptions) {
+    this(LAUNCHER, root, variables, sizeOptions);
+  }
+
+  private ProcessCluster(
+      @Nullable String launcher, Path root, Map<String, String> variables, String... sizeOptions) {
+    this.launcher = launcher;
     this.variables = variables;
     directory = new ClusterDirectory(root);
     turntable(
@@ -47,6 +58,10 @@ public final class ProcessCluster implements Server {
                 .toArray(String[]::new))
         .checked();
     Fleets.awaitWhole(this, EmbeddedCluster.unchecked(directory::description));
+  }
+
+  public static ProcessCluster withoutCodeCaches(Path root, Map<String, String> variables) {
+    return new ProcessCluster(null, root, variables);
   }
 
   public static Map<String, String> rehearsing(int seconds) {
@@ -76,15 +91,20 @@ public final class ProcessCluster implements Server {
     all.put(
         options,
         all.getOrDefault(options, System.getenv().getOrDefault(options, "")) + " " + ENGINES);
-    return Shell.run(
-        all,
-        command(
-            Stream.concat(Stream.of(arguments), Stream.of("--dir", directory.root().toString()))
-                .toArray(String[]::new)));
+    return Shell.run(all, commandOnThis(arguments));
+  }
+
+  private List<String> commandOnThis(String... arguments) {
+    return Stream.of(
+            launcher == null ? command() : List.of(launcher),
+            List.of(arguments),
+            List.of("--dir", directory.root().toString()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   public JsonNode status() {
-    String json = Shell.data(command("status", "--json", "--dir", directory.root().toString()));
+    String json = Shell.data(commandOnThis("status", "--json"));
     return EmbeddedCluster.unchecked(() -> ClusterDirectory.JSON.readTree(json));
   }
 

@@ -19,9 +19,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import turntable.system.ReferenceAnswers;
 import turntable.system.Server;
+import turntable.system.SplitSource;
 import turntable.system.ToleratesPauses;
 import turntable.system.transactions.Client;
 
@@ -55,7 +55,7 @@ class CasesTest {
   }
 
   @ParameterizedTest
-  @MethodSource("cases")
+  @SplitSource("cases")
   void sessionsSeeWhatTheyWouldInPostgres(Case played) throws Exception {
     String database = "case_" + ++databases;
     List<String> expected;

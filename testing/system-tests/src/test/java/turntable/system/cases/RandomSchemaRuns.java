@@ -45,9 +45,9 @@ abstract class RandomSchemaRuns {
     Stream.of(postgres, cluster).forEach(Server::close);
   }
 
-  static LongStream seeds() {
+  static List<Long> seeds() {
     long first = Long.getLong("schemas.first", 1);
-    return LongStream.range(first, first + Long.getLong("schemas", 16));
+    return LongStream.range(first, first + Long.getLong("schemas", 16)).boxed().toList();
   }
 
   static void compare(long seed, Theme theme, Path directory) throws SQLException {

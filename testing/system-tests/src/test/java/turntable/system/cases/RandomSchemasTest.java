@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import turntable.system.SplitSource;
 import turntable.system.ToleratesPauses;
 import turntable.system.cases.RandomSchema.Theme;
 
@@ -20,13 +20,13 @@ class RandomSchemasTest extends RandomSchemaRuns {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @SplitSource("seeds")
   void keepsWhatPostgresKeeps(long seed, @TempDir Path directory) throws SQLException {
     compare(seed, (seed - 1) % 16 >= 12 ? Theme.PARTITIONS_KEYS : Theme.ANYTHING, directory);
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @SplitSource("seeds")
   void definitionsKeepTheirMeaning(long seed, @TempDir Path directory) throws SQLException {
     compare(seed, Theme.MEANINGS, directory);
   }

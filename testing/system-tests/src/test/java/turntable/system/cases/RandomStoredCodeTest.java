@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import turntable.system.SplitSource;
 import turntable.system.ToleratesPauses;
 import turntable.system.cases.RandomSchema.Theme;
 
@@ -12,13 +12,13 @@ import turntable.system.cases.RandomSchema.Theme;
 @ToleratesPauses
 class RandomStoredCodeTest extends RandomSchemaRuns {
   @ParameterizedTest
-  @MethodSource("seeds")
+  @SplitSource("seeds")
   void routinesAreCalledAndKept(long seed, @TempDir Path directory) throws SQLException {
     compare(seed, Theme.ROUTINES, directory);
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @SplitSource("seeds")
   void triggersFireAndAreKept(long seed, @TempDir Path directory) throws SQLException {
     compare(seed, Theme.TRIGGERS, directory);
   }

@@ -31,7 +31,8 @@ class ColdStartTest {
   @Test
   @ExpectedToFail(value = "cold-cluster", withExceptions = AssertionError.class)
   void aNewClusterAnswersStatementsSentTogether(@TempDir Path directory) throws Exception {
-    try (ProcessCluster cluster = new ProcessCluster(directory, ProcessCluster.rehearsing(4))) {
+    try (ProcessCluster cluster =
+        ProcessCluster.withoutCodeCaches(directory, ProcessCluster.rehearsing(4))) {
       List<Connection> clients = new ArrayList<>();
       for (int i = 0; i < CLIENTS; i++) {
         clients.add(cluster.connect());
@@ -85,7 +86,8 @@ class ColdStartTest {
   @EnabledIfSystemProperty(named = "cold.rate", matches = "\\d+")
   @ExpectedToFail(value = "cold-cluster", withExceptions = AssertionError.class)
   void clientsThatKeepTheirRateFromTheStartWaitNoLongerThanPromised(@TempDir Path directory) {
-    try (ProcessCluster cluster = new ProcessCluster(directory, ProcessCluster.rehearsing(4))) {
+    try (ProcessCluster cluster =
+        ProcessCluster.withoutCodeCaches(directory, ProcessCluster.rehearsing(4))) {
       String bench =
           "bench --tables 200 --rows 50000 --connections 1000 --warm-up 20 --before 10"
               + " --move none --job-seconds 0 --rate "

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.*;
 import turntable.system.ToleratesPauses;
 
@@ -35,9 +34,8 @@ final class ScriptsTest {
     postgres.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  static List<String> scripts() {
+    return List.of(
         "tables",
         "definitions",
         "shown",
@@ -61,8 +59,11 @@ final class ScriptsTest {
         "databases",
         "partitions",
         "chained_writes",
-        "addresses"
-      })
+        "addresses");
+  }
+
+  @ParameterizedTest
+  @SplitSource("scripts")
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);
     for (String engine : List.of("a", "b")) {
@@ -90,6 +91,7 @@ final class ScriptsTest {
   }
 
   @Test
+  @InEveryPart
   void aDumpOfEverythingLeavesOutTurntablesOwnSchema() {
     assertThat(cluster.client(Postgres.BIN + "/pg_dump", "--schema-only").checked())
         .contains("dump complete")
@@ -97,6 +99,7 @@ final class ScriptsTest {
   }
 
   @Test
+  @InEveryPart
   void aDumpCanBeAnArchive(@TempDir Path directory) {
     String dump = directory.resolve("dump").toString();
     cluster.client(Postgres.BIN + "/pg_dump", "-Fc", "--schema-only", "--file", dump).checked();

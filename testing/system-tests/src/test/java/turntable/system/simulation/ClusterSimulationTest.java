@@ -8,10 +8,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -34,7 +34,7 @@ class ClusterSimulationTest {
   private static final String SPREAD = "transfers to many";
   private static final String DRILL_LINE = "\\w+ \\w+ \\d+ \\d+";
 
-  /** With more at once, a run would spend most of its time limit waiting for a processor. */
+  /** More at once would take memory, and the processors from the long series. */
   private static final Semaphore SHORT_RUNS = new Semaphore(6, true);
 
   /** Sets the one check that is expected to fail apart from a test's others, and from a crash. */
@@ -560,7 +560,9 @@ class ClusterSimulationTest {
             .redirectError(directory.resolve("errors").toFile())
             .start();
     try {
-      assertThat(jvm.waitFor(300 + 60 * count, TimeUnit.SECONDS) && jvm.exitValue() == 0)
+      assertThat(
+              Watchdog.endsWithin(jvm, Duration.ofSeconds(300 + 60 * count))
+                  && jvm.exitValue() == 0)
           .as(Files.readString(directory.resolve("errors")))
           .isTrue();
     } finally {
