@@ -55,6 +55,17 @@ class ModuleDependenciesTest {
   }
 
   @Test
+  void aRunningStatementCannotReachItsSession() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("turntable.proxy.execution..", "turntable.proxy.trigger..")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("turntable.proxy.session.Session")
+        .check(CLASSES);
+  }
+
+  @Test
   void blackBoxToolsShareNoCodeWithTheProduct() {
     forbid("bench", TOP_DOWN);
     forbid("client", TOP_DOWN);

@@ -75,7 +75,7 @@ final class ExpressionBinder {
       return scope
           .binding()
           .collations()
-          .note(expression, value, scope.binding().slots()::inOlderView);
+          .note(expression, value, scope.binding().slots()::inOlderView, scope);
     } catch (SqlException e) {
       throw e.at(expression.position());
     } finally {

@@ -146,13 +146,11 @@ final class Groups {
         item >= 0
             ? list.key(item, false)
             : Coercions.comparable(scope.binding(), scope.in(Clause.GROUP_BY).bind(written), false);
-    List<Expr> inputs = new ArrayList<>(List.of(value));
-    SetFunctions.readBy(inputs, scope.block()).forEach(call -> inputs.addAll(call.arguments()));
-    if (inputs.stream().anyMatch(scope.block()::hasAggregate)) {
+    if (scope.block().hasAggregate(value)) {
       throw Clause.GROUP_BY.forbids(
           "aggregate functions", SqlState.GROUPING_ERROR, written.position());
     }
-    if (inputs.stream().anyMatch(scope.block()::hasWindow)) {
+    if (scope.block().hasWindow(value)) {
       throw Clause.GROUP_BY.forbids(
           "window functions", SqlState.WINDOWING_ERROR, written.position());
     }

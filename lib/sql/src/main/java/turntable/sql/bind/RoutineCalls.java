@@ -242,10 +242,7 @@ final class RoutineCalls {
         outputs.isEmpty() || outputs.getFirst().name().isEmpty()
             ? label
             : outputs.getFirst().name();
-    Plan.FunctionScan scan =
-        SetFunctions.scan(call.rows(column), List.of(apply(call, arguments, binding)), binding);
-    binding.collations().declareResults(scan.output(), arguments);
-    return scan;
+    return SetFunctions.scan(call.rows(column), List.of(apply(call, arguments, binding)), binding);
   }
 
   private static Expr apply(RoutineCall call, List<Expr> arguments, Binding binding) {

@@ -261,10 +261,6 @@ final class WriteTarget {
     return table.columns();
   }
 
-  boolean hasColumn(String name) {
-    return places.containsKey(name);
-  }
-
   Binding binding() {
     return binding;
   }

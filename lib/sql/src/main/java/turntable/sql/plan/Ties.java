@@ -18,7 +18,6 @@ public record Ties(Uniqueness uniqueness) {
           "avg",
           "min",
           "max",
-          "pg_only_row",
           "bool_and",
           "bool_or",
           "every",

@@ -21,6 +21,7 @@ import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
@@ -75,7 +76,11 @@ final class Explanation {
               explain.statement().text(), (Statement.Plannable) explain.statement().tree(), types);
     }
     Confirmed confirmed = executor.authorize(statement, inner.place());
-    describe(confirmed, executor.engines().arguments(statement, confirmed, inner.parameters()));
+    Refusals.ofExplained(confirmed.plan());
+    describe(
+        confirmed,
+        executor.engines().arguments(confirmed, statement.arguments(inner.parameters())));
+    add("Route: " + executor.describeRoute(confirmed));
     if (analyze) {
       measure(statement, new Call(inner.parameters(), null, inner.place()));
     }

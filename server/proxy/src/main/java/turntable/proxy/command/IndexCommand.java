@@ -21,6 +21,7 @@ import turntable.proxy.ddl.table.Candidate;
 import turntable.proxy.dispatch.IndexBuilding;
 import turntable.proxy.dispatch.lock.Lockable;
 import turntable.proxy.dispatch.result.Result;
+import turntable.proxy.dispatch.retry.Attempt;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.dispatch.retry.RerunException;
@@ -251,53 +252,64 @@ final class IndexCommand {
       boolean concurrently, Function<Editor, T> change, Attempts attempts) {
     Cancellation cancellation = session.cancellation();
     long since = System.nanoTime();
-    Reruns reruns = new Reruns();
     Yielding yielding = new Yielding(System::nanoTime);
-    while (true) {
-      long began = System.nanoTime();
-      cancellation.limitLockWaits(concurrently ? yielding.nextWaitMillis() : 0);
-      try {
-        attempts.begin();
-        SessionWorkspace workspace = schema.workspace(List.of(), call, tableMode);
-        T result;
-        try {
-          result = change.apply(new Editor(workspace));
-        } finally {
-          // An index calls only immutable functions.
-          attempts.forgetCalls();
-        }
-        if (!attempts.lockChanges(workspace, cancellation)) {
-          continue;
-        }
-        indexed = transaction.staged().newlyIndexed();
-        if (result instanceof Candidate) {
-          Effect.aside(attempts::commit);
-        } else {
-          // The short waits are only for the table's own lock.
-          cancellation.limitLockWaits(0);
-          beforeCommit.run();
-          attempts.commit();
-        }
-        return result;
-      } catch (StalePlanException stale) {
-        reruns.allow(stale);
-        attempts.undo();
-      } catch (SqlException failure) {
-        if (!concurrently
-            || attempts.haveCalled()
-            || failure.state() != SqlState.LOCK_NOT_AVAILABLE) {
-          throw failure;
-        }
-        transaction.discardWork();
-        if (RetryBudget.current().wasExcusedSince(began)) {
-          yielding.afterKeptLock(length -> pause(length, since));
-        } else {
-          try (RetryBudget _ = RetryBudget.resume()) {
-            yielding.afterMovingQueue(length -> pause(length, since));
+    return Reruns.<T>repeat(
+        () -> {
+          long began = System.nanoTime();
+          cancellation.limitLockWaits(concurrently ? yielding.nextWaitMillis() : 0);
+          try {
+            return attempt(change, attempts, cancellation);
+          } catch (SqlException failure) {
+            if (!concurrently
+                || attempts.haveCalled()
+                || failure.state() != SqlState.LOCK_NOT_AVAILABLE) {
+              throw failure;
+            }
+            transaction.discardWork();
+            giveWay(yielding, began, since);
+            return new Attempt.Again<T>();
+          } finally {
+            cancellation.limitLockWaits(0);
           }
-        }
-      } finally {
-        cancellation.limitLockWaits(0);
+        },
+        cause -> {
+          Reruns.requireStalePlan(cause);
+          attempts.undo();
+        });
+  }
+
+  private <T extends @Nullable Object> Attempt<T> attempt(
+      Function<Editor, T> change, Attempts attempts, Cancellation cancellation) {
+    attempts.begin();
+    SessionWorkspace workspace = schema.workspace(List.of(), call, tableMode);
+    T result;
+    try {
+      result = change.apply(new Editor(workspace));
+    } finally {
+      // An index calls only immutable functions.
+      attempts.forgetCalls();
+    }
+    if (!attempts.lockChanges(workspace, cancellation)) {
+      return new Attempt.Again<T>();
+    }
+    indexed = transaction.staged().newlyIndexed();
+    if (result instanceof Candidate) {
+      Effect.aside(attempts::commit);
+    } else {
+      // The short waits are only for the table's own lock.
+      cancellation.limitLockWaits(0);
+      beforeCommit.run();
+      attempts.commit();
+    }
+    return new Attempt.Done<T>(result);
+  }
+
+  private void giveWay(Yielding yielding, long attemptBegan, long waitingSince) {
+    if (RetryBudget.current().wasExcusedSince(attemptBegan)) {
+      yielding.afterKeptLock(length -> pause(length, waitingSince));
+    } else {
+      try (RetryBudget _ = RetryBudget.resume()) {
+        yielding.afterMovingQueue(length -> pause(length, waitingSince));
       }
     }
   }

@@ -16,7 +16,7 @@ import turntable.proxy.ddl.edit.TableLocks;
 import turntable.proxy.ddl.rebase.LateDependents;
 import turntable.proxy.ddl.table.Drops;
 import turntable.proxy.ddl.type.Enums;
-import turntable.proxy.dispatch.retry.RerunException;
+import turntable.proxy.dispatch.retry.Attempt;
 import turntable.proxy.dispatch.retry.Reruns;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
@@ -218,36 +218,38 @@ public final class SchemaCommands {
     transaction.staged().thinOut();
 
     try (Attempts attempts = new Attempts(session, alone)) {
-      for (Reruns reruns = new Reruns(); ; ) {
-        attempts.begin();
-        try {
-          if (!alone) {
-            // As in PostgreSQL, the snapshot is from before any wait for a lock.
-            transaction.view().pinNow();
-          }
-          transaction.view().requireReadsIntact();
-          SessionWorkspace workspace = workspace(types, call, tableMode);
-          String tag = change.apply(new Editor(workspace).alone(alone));
-          if (!attempts.lockChanges(workspace, session.cancellation())) {
-            continue;
-          }
-          // It may have waited for a lock.
-          transaction.view().requireReadsIntact();
-          // A routine may have left work for the commit, which then comes in the ordinary way.
-          if (alone
-              && !attempts.haveCalled()
-              && transaction.staged().atCommit().isEmpty()
-              && transaction.checks().waiting().isEmpty()) {
-            List<Long> indexed = transaction.staged().newlyIndexed();
-            attempts.commit();
-            awaitIndexes(indexed);
-          }
-          return Answer.done(tag);
-        } catch (RerunException rerun) {
-          reruns.allow(rerun);
-          attempts.undo();
-        }
-      }
+      return Reruns.repeat(
+          () -> {
+            attempts.begin();
+            if (!alone) {
+              // As in PostgreSQL, the snapshot is from before any wait for a lock.
+              transaction.view().pinNow();
+            }
+            transaction.view().requireReadsIntact();
+            SessionWorkspace workspace = workspace(types, call, tableMode);
+            String tag = change.apply(new Editor(workspace).alone(alone));
+            if (!attempts.lockChanges(workspace, session.cancellation())) {
+              return new Attempt.Again<>();
+            }
+            // It may have waited for a lock.
+            transaction.view().requireReadsIntact();
+            if (alone) {
+              commitIfNothingIsLeft(attempts);
+            }
+            return new Attempt.Done<>(Answer.done(tag));
+          },
+          _ -> attempts.undo());
+    }
+  }
+
+  /** A routine may have left work for the commit, which then comes in the ordinary way. */
+  private void commitIfNothingIsLeft(Attempts attempts) {
+    if (!attempts.haveCalled()
+        && transaction.staged().atCommit().isEmpty()
+        && transaction.checks().waiting().isEmpty()) {
+      List<Long> indexed = transaction.staged().newlyIndexed();
+      attempts.commit();
+      awaitIndexes(indexed);
     }
   }
 }

@@ -19,12 +19,14 @@ import turntable.proxy.execution.Executor;
 import turntable.proxy.piece.OnePiece;
 import turntable.proxy.piece.Sent;
 import turntable.proxy.plan.PlanCache;
+import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.routine.Commands;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
+import turntable.proxy.session.SessionState;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.session.UsableSchemas;
 import turntable.proxy.transaction.Place;
@@ -172,10 +174,12 @@ public final class Statements {
       planning.confirmAndFix(
           planned,
           plan -> {
-            Call call = EarlyReads.suit(plan) ? foreseen.apply(planned) : null;
-            return call == null
-                ? null
-                : early.start(plan, planned.arguments(call.parameters()), call.binary());
+            SessionState state = session.host().state();
+            Call call =
+                plan.route().allows(Shortcut.EARLY_READ, state.conditions())
+                    ? foreseen.apply(planned)
+                    : null;
+            return call == null ? null : early.start(plan, planned, call, state);
           });
     }
     return prepared;

@@ -245,6 +245,27 @@ public final class DriftGuard implements AutoCloseable {
       ReadPoint point,
       boolean committedSchema,
       Supplier<Caller> caller) {
+    return recorded(
+        statement,
+        invocation,
+        caller,
+        watch ->
+            run(
+                new Passage(runner, watch, statement, insisting(statement, invocation, point)),
+                point,
+                committedSchema));
+  }
+
+  /**
+   * For a statement that is answered without an engine. Its next run may need one, so it leaves the
+   * same record of its shape and its need of engine A.
+   */
+  public void noteAnswered(Statement statement, Invocation invocation, Supplier<Caller> caller) {
+    var _ = recorded(statement, invocation, caller, watch -> watch);
+  }
+
+  private <T> T recorded(
+      Statement statement, Invocation invocation, Supplier<Caller> caller, Function<Watch, T> run) {
     Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone(), caller);
     if (invocation.forced() == Engine.A
         && statement.target() == null
@@ -254,10 +275,7 @@ public final class DriftGuard implements AutoCloseable {
     boolean uncounted =
         watch.known.verdict() != Verdict.PASSED && !notesNeed(watch, statement, caller);
     try {
-      return run(
-          new Passage(runner, watch, statement, insisting(statement, invocation, point)),
-          point,
-          committedSchema);
+      return run.apply(watch);
     } finally {
       if (uncounted) {
         shapes.called(watch, statement, caller.get(), counts);

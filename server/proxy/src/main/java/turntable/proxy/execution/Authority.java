@@ -4,7 +4,9 @@ import java.util.List;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
+import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.StatementHost;
+import turntable.proxy.transaction.PastReading;
 import turntable.sql.plan.BoundStatement;
 
 /** Whose rights a statement runs with. */
@@ -20,6 +22,18 @@ public sealed interface Authority {
 
   /** The owner of the table that it changes. */
   record OwnerOf(Item table) implements Authority {}
+
+  /** Throws unless it may run that plan at that snapshot. */
+  default void requireFor(Confirmed snapshot, StatementHost host) {
+    PastReading past = host.transaction().past();
+    if (past.isEntered()) {
+      if (!snapshot.plan().steps().isEmpty()) {
+        past.requireAbsent("change or lock rows");
+      }
+      past.requireRows(host.state().role().id(), snapshot.plan());
+    }
+    require(snapshot.plan().bound().uses(), snapshot.entries(), host);
+  }
 
   /** Throws unless it has what a statement uses. */
   default void require(List<BoundStatement.Use> planned, Entries entries, StatementHost host) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.plan.Condition;
+import turntable.proxy.plan.Conditions;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Replies.Field;
@@ -45,6 +47,15 @@ public record Call(
   public @Nullable List<Field> fieldsOf(Planned statement) {
     List<Field> described = statement.fields();
     return described == null ? null : inFormats(described, binary());
+  }
+
+  /** The session's conditions, with those that come from how its rows are wanted. */
+  public Conditions addTo(Conditions ofSession) {
+    return ofSession
+        .with(Condition.UNFETCHED, firstRows == 0)
+        .with(Condition.FOR_ROUTINE, asValues)
+        .with(Condition.CALLERS_SNAPSHOT, snapshot != null)
+        .with(Condition.WATCHED_ROWS, early != null);
   }
 
   public List<Boolean> binary() {

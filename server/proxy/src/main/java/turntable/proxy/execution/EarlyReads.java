@@ -1,6 +1,5 @@
 package turntable.proxy.execution;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
@@ -9,7 +8,9 @@ import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.read.EarlyRead;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.plan.CachedPlan;
-import turntable.proxy.plan.Shortcut;
+import turntable.proxy.planning.Planned;
+import turntable.proxy.session.Services;
+import turntable.proxy.session.SessionState;
 import turntable.proxy.session.StatementHost;
 import turntable.proxy.settings.Values;
 import turntable.sql.SqlException;
@@ -23,45 +24,32 @@ public final class EarlyReads {
     this.host = host;
   }
 
-  /** Whether running it has no effect, and its answer depends on neither clock nor session. */
-  public static boolean suit(CachedPlan plan) {
-    return Shortcut.EARLY_READ.suits(plan) && plan.statement().tableIds().length > 0;
-  }
-
-  /** Returns the read if it has started. Its read point should then be asked for through it. */
+  /**
+   * For a plan whose route allows it. Returns the read if it has started, and its read point should
+   * then be asked for through it.
+   */
   public @Nullable Runner start(
-      CachedPlan plan, List<@Nullable Object> arguments, List<Boolean> binary) {
+      CachedPlan plan, Planned statement, Call call, SessionState session) {
     end();
-    Values values = host.settings();
-    if (!suit(plan) || values.traced() || host.state().cancellation().terms().profile() != 0) {
-      return null;
-    }
+    Values settings = session.settings();
+    // It may be given up while its statement goes on.
     Invocation invocation =
-        new Invocation(
-            arguments,
-            binary,
-            values.zone(),
-            values.intervalStyle(),
-            host.transaction().startTime(),
-            host.state().statementTime(),
-            values.forcedEngine(),
-            new Cancellation(values.terms().forSession(host.state().processId())),
-            null);
+        session
+            .invocation(statement.arguments(call.parameters()), call.binary(), null)
+            .under(new Cancellation(settings.terms().forSession(session.processId())));
+    Services services = host.services();
     try {
-      host.state().rights(host.transaction().entries()).requireAll(plan.bound().uses());
-      if (!values.resultCache() || !mayBeCached(plan, invocation)) {
-        started = host.services().dispatcher().startEarly(plan.statement(), invocation);
+      session.rights(host.transaction().entries()).requireAll(plan.bound().uses());
+      if (!settings.resultCache()
+          || !services
+              .results()
+              .mayHave(plan, invocation, session.role().id(), services.drift().quarantine())) {
+        started = services.dispatcher().startEarly(plan.statement(), invocation);
       }
     } catch (SqlException _) {
       // It is reported if it still holds at the read point.
     }
     return started;
-  }
-
-  private boolean mayBeCached(CachedPlan plan, Invocation invocation) {
-    return host.services()
-        .results()
-        .mayHave(plan, invocation, host.state().role().id(), host.services().drift().quarantine());
   }
 
   /** The runner that makes use of what was started, if anything was. */

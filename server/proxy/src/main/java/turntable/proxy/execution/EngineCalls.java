@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.Caller;
 import turntable.metadata.Entries;
-import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
@@ -19,13 +18,14 @@ import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.plan.CachedPlan;
-import turntable.proxy.plan.Refusals;
+import turntable.proxy.plan.Condition;
+import turntable.proxy.plan.Conditions;
 import turntable.proxy.plan.Shortcut;
-import turntable.proxy.planning.Planned;
-import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowSource;
+import turntable.proxy.session.SessionState;
 import turntable.proxy.session.StatementHost;
 import turntable.proxy.settings.Values;
 import turntable.proxy.statistics.Line;
@@ -39,14 +39,12 @@ import turntable.sql.SqlState;
  */
 public final class EngineCalls {
   private final StatementHost host;
-  private final Planning planning;
   private final EarlyReads early;
   private final Supplier<Caller> caller = this::caller;
   private boolean forSchemaChange;
 
-  EngineCalls(StatementHost host, Planning planning, EarlyReads early) {
+  EngineCalls(StatementHost host, EarlyReads early) {
     this.host = host;
-    this.planning = planning;
     this.early = early;
   }
 
@@ -82,13 +80,20 @@ public final class EngineCalls {
           ? CallingWrite.run(host, this, confirmed, invocation, this::dispatchPart)
           : PieceRun.read(host, this, confirmed, invocation);
     }
+    return send(host.state(), confirmed, statement, invocation);
+  }
+
+  private Result send(
+      SessionState session, Confirmed confirmed, Statement statement, Invocation invocation) {
+    Conditions conditions = session.conditions();
     try {
       return run(
+          session,
           early.inPlaceOf(confirmed.runner()),
           statement,
           invocation,
           requireNonNull(confirmed.point()),
-          !host.transaction().changesSchema() && !host.transaction().past().isEntered());
+          !conditions.has(Condition.SCHEMA_CHANGES) && !conditions.has(Condition.PAST));
     } catch (RerunException.TableWasLocked locked) {
       if (locked.holder() instanceof Transaction holder) {
         host.transaction().adopt(holder);
@@ -115,6 +120,7 @@ public final class EngineCalls {
               emptied.getAndSet(true) ? dispatchPart(piece, rows) : replace(piece, rows));
     }
     return run(
+        host.state(),
         host.transaction().work().replacing(),
         confirmed.plan().statement(),
         invocation,
@@ -123,13 +129,14 @@ public final class EngineCalls {
   }
 
   private Result run(
+      SessionState session,
       Runner runner,
       Statement statement,
       Invocation invocation,
       ReadPoint point,
       boolean committedSchema) {
     long start = System.nanoTime();
-    return lineOf(statement)
+    return lineOf(statement, session)
         .timed(
             host.services()
                 .drift()
@@ -137,41 +144,48 @@ public final class EngineCalls {
             start);
   }
 
-  private Line lineOf(Statement statement) {
+  private Line lineOf(Statement statement, SessionState session) {
     return host.services()
         .statistics()
-        .lineOf(statement, host.state().role().id(), host.state().databaseId());
+        .lineOf(statement, session.role().id(), session.databaseId());
   }
 
-  RowSource read(Confirmed confirmed, Invocation invocation) {
-    Supplier<RowSource> engine =
-        () -> RowSource.of(dispatch(confirmed, confirmed.plan().statement(), invocation));
-    boolean cacheable =
-        host.settings().resultCache()
-            && invocation.cancellation().terms().profile() == 0
-            && !(confirmed.runner() instanceof Transaction
-                || confirmed.runner() instanceof QueryView)
-            && Shortcut.CACHED_RESULT.suits(confirmed.plan());
-    return cacheable
-        ? host.services()
-            .results()
-            .read(
-                confirmed.plan(),
-                invocation,
-                requireNonNull(confirmed.point()),
-                host.state().role().id(),
-                host.services().drift().quarantine(),
-                engine,
-                rows -> lineOf(confirmed.plan().statement()).answeredFromCache(rows))
-        : engine.get();
+  /** Runs a statement in its own right. */
+  Result dispatch(Frame frame, Invocation invocation) {
+    Confirmed snapshot = frame.snapshot();
+    Statement statement = frame.plan().statement();
+    return frame.plan().callsRoutines()
+        ? dispatch(snapshot, statement, invocation)
+        : send(frame.session(), snapshot, statement, invocation);
   }
 
-  /** The values of all the plan's parameters. Throws if one of its constants fails with them. */
-  public List<@Nullable Object> arguments(
-      Planned statement, Confirmed confirmed, List<@Nullable Object> parameters) {
-    Refusals.ofExplained(confirmed.plan());
+  RowSource read(Frame frame, Invocation invocation) {
+    Supplier<RowSource> engine = () -> RowSource.of(dispatch(frame, invocation));
+    if (!frame.allows(Shortcut.CACHED_RESULT)) {
+      return engine.get();
+    }
+    Statement statement = frame.plan().statement();
+    DriftGuard drift = host.services().drift();
+    return host.services()
+        .results()
+        .read(
+            frame.plan(),
+            invocation,
+            requireNonNull(frame.snapshot().point()),
+            frame.session().role().id(),
+            drift.quarantine(),
+            engine,
+            rows -> {
+              drift.noteAnswered(statement, invocation, caller);
+              lineOf(statement, frame.session()).answeredFromCache(rows);
+            });
+  }
 
-    List<@Nullable Object> own = statement.arguments(parameters);
+  /**
+   * The values of all the plan's parameters, given the statement's {@code own}. Throws if one of
+   * its constants fails with them.
+   */
+  public List<@Nullable Object> arguments(Confirmed confirmed, List<@Nullable Object> own) {
     confirmed.plan().constantErrors().raise(own);
     return withSessionValues(confirmed.plan(), confirmed.entries(), own);
   }
@@ -184,11 +198,10 @@ public final class EngineCalls {
   }
 
   public boolean runsHere(CachedPlan plan) {
-    return !plan.writes()
-        && (plan.needsProxy()
-            || (plan.statement().tableIds().length == 0 && !planning.insistsOnEngine()));
+    return plan.route().staysInProxy(host.state().conditions());
   }
 
+  /** Under the session's present settings, for a part that may run after a routine has. */
   public Invocation invocation(
       List<@Nullable Object> arguments, List<Boolean> binary, @Nullable Supplies supplied) {
     return host.state().invocation(arguments, binary, supplied);

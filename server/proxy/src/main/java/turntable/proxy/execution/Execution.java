@@ -2,6 +2,8 @@ package turntable.proxy.execution;
 
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.plan.Condition;
+import turntable.proxy.plan.Conditions;
 import turntable.proxy.planning.Planned;
 
 /**
@@ -41,6 +43,13 @@ public record Execution(PlanSource source, Call call, Snapshot snapshot, Kind ki
     if (kind instanceof Inner && call.place().isLast()) {
       throw new IllegalArgumentException("a statement inside another must not commit");
     }
+  }
+
+  /** The session's conditions, with those that come from how it is asked for. */
+  Conditions addTo(Conditions ofSession) {
+    return call.addTo(ofSession)
+        .with(Condition.NEWEST_ROWS, snapshot == Snapshot.NEWEST)
+        .with(Condition.LOAD, kind instanceof Load);
   }
 
   /** The same under other rights. */

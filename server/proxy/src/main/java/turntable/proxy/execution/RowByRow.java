@@ -34,9 +34,13 @@ public record RowByRow(StatementHost host, EngineCalls engines, Writes writes) {
             host.names(entries, List.of()).dependingOn(plan.parameters())));
   }
 
-  /** Null if one go serves. {@code own} has the values of the statement's parameters. */
-  @Nullable Outcome run(
-      Confirmed confirmed, List<@Nullable Object> own, List<Field> fields, Call call) {
+  /**
+   * Null unless it shows how the caller takes the rows. {@code own} has the values of the
+   * statement's parameters.
+   */
+  @Nullable Outcome asFetched(
+      Frame frame, List<@Nullable Object> own, List<Field> fields, Call call) {
+    Confirmed confirmed = frame.snapshot();
     CachedPlan plan = confirmed.plan();
     boolean inParts = call.firstRows() != Long.MAX_VALUE;
     if (call.early() != null
@@ -52,20 +56,19 @@ public record RowByRow(StatementHost host, EngineCalls engines, Writes writes) {
           call.firstRows() == 0 ? rows : RowSource.started(rows, call.firstRows()),
           !call.asValues());
     }
-    if (RowSteps.areNeeded(plan.bound())) {
-      return new Outcome.Rows(
-          fields,
-          RowSource.of(
-              writes.inTransaction(
-                  call.place(),
-                  true,
-                  _ -> held(stepped(confirmed, own, encoding(fields, call, false))))));
-    }
     // The proxy opens a table only as rows are taken, maybe after the transaction's next write.
-    boolean opensLate = engines.runsHere(plan) && plan.statement().tableIds().length > 0;
+    boolean opensLate = frame.staysInProxy() && plan.statement().tableIds().length > 0;
     return inParts && !plan.writes() && (call.firstRows() == 0 || opensLate)
         ? new Outcome.Rows(fields, new OpenQuery(host, engines, confirmed, own).rows(fields, call))
         : null;
+  }
+
+  /** For a locking read whose rows are all wanted. */
+  Outcome whole(Confirmed confirmed, List<@Nullable Object> own, List<Field> fields, Call call) {
+    Result rows =
+        writes.inTransaction(
+            call.place(), true, _ -> held(stepped(confirmed, own, encoding(fields, call, false))));
+    return new Outcome.Rows(fields, RowSource.of(rows));
   }
 
   /** For a locking read without effects that has failed in one go. It does not wait again. */

@@ -14,6 +14,7 @@ import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Path;
 import turntable.proxy.plan.Refusals;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.planning.Planning.Confirmed;
@@ -48,11 +49,12 @@ final class Writes {
     this.queues = queues;
   }
 
-  Result run(Confirmed confirmed, Invocation invocation, Place place) {
-    if (!after.follow(confirmed.plan(), confirmed.entries())
-        && !confirmed.plan().callsRoutines()
+  Result run(Frame frame, Invocation invocation, Place place) {
+    Confirmed confirmed = frame.snapshot();
+    if (frame.plan().route().path() == Path.WRITE
+        && !after.follow(confirmed.plan(), confirmed.entries())
         && !(confirmed.runner() instanceof Transaction && ownsWork(place))) {
-      return engines.dispatch(confirmed, confirmed.plan().statement(), invocation);
+      return engines.dispatch(frame, invocation);
     }
     return inTransaction(
         place, invocation.supplied() == null, queue -> stage(confirmed, invocation, queue));
@@ -123,14 +125,6 @@ final class Writes {
         rows.isEmpty() ? List.of() : List.of(ValueRows.encode(rows, null)),
         result.count(),
         result.engine());
-  }
-
-  Confirmed inProxy(Confirmed write) {
-    return new Confirmed(
-        write.plan().inProxy(host.services().dispatcher().division()),
-        write.runner(),
-        write.point(),
-        write.entries());
   }
 
   /**

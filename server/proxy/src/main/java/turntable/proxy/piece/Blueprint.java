@@ -23,6 +23,8 @@ import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EngineCalls;
 import turntable.proxy.execution.StepRunner;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Condition;
+import turntable.proxy.plan.Conditions;
 import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.EarlyPremises;
 import turntable.proxy.planning.Planning;
@@ -49,6 +51,7 @@ final class Blueprint {
       Map<Integer, Long> lastValues,
       @Nullable Flow flow) {}
 
+  private final Conditions conditions;
   private final Session session;
   private final EngineCalls engines;
   private final RoutineRunner routines;
@@ -60,7 +63,9 @@ final class Blueprint {
   /** The calls of stored functions, by their first steps. */
   private final NavigableMap<Integer, CallSteps> calls = new TreeMap<>();
 
-  private Blueprint(Session session, EngineCalls engines, RoutineRunner routines) {
+  private Blueprint(
+      Conditions conditions, Session session, EngineCalls engines, RoutineRunner routines) {
+    this.conditions = conditions;
     this.routines = routines;
     this.session = session;
     this.engines = engines;
@@ -70,11 +75,12 @@ final class Blueprint {
   /** Null unless a writer can run them all. Any error is left for its own statement to report. */
   static @Nullable Blueprint of(
       List<Sent> statements,
+      Conditions conditions,
       Session session,
       Planning planning,
       EngineCalls engines,
       RoutineRunner routines) {
-    Blueprint blueprint = new Blueprint(session, engines, routines);
+    Blueprint blueprint = new Blueprint(conditions, session, engines, routines);
     try {
       for (Sent sent : statements) {
         if (sent.apart()) {
@@ -271,8 +277,10 @@ final class Blueprint {
   }
 
   private boolean suits(CachedPlan plan) {
-    return Shortcut.STEP_OF_PIECE.suits(plan)
-        && !session.services().drift().verifies(plan.statement())
-        && (plan.writes() || session.settings().values().forcedEngine() == null);
+    boolean verified = session.services().drift().verifies(plan.statement());
+    return plan.route()
+        .allows(
+            plan.writes() ? Shortcut.WRITE_IN_PIECE : Shortcut.READ_IN_PIECE,
+            conditions.with(Condition.VERIFIED_TABLE, verified));
   }
 }

@@ -22,6 +22,8 @@ import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EngineCalls;
 import turntable.proxy.execution.Outcome;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Conditions;
+import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.routine.RoutineRunner;
@@ -66,7 +68,7 @@ public final class OnePiece {
     this.courier = session.services().dispatcher().courier();
   }
 
-  /** Whether the rest of the transaction could be a piece, as it has done nothing so far. */
+  /** Whether it is worth looking for the rest of the transaction, as it has done nothing so far. */
   public boolean mayStart() {
     return triedIn != transaction.number()
         && transaction.isBlank()
@@ -116,9 +118,10 @@ public final class OnePiece {
   /** Runs all that is left of the transaction and commits it, or else does nothing. */
   public void run(List<Sent> statements) {
     triedIn = transaction.number();
-    if (!transaction.modes().repeatable() && !transaction.modes().readOnly()) {
+    Conditions conditions = session.host().state().conditions();
+    if (Shortcut.WRITE_IN_PIECE.allows(conditions)) {
       try {
-        session.whileRunning(() -> deliver(statements));
+        session.whileRunning(() -> deliver(statements, conditions));
       } catch (SqlException failure) {
         if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
           unresolvedIn = transaction.number();
@@ -128,12 +131,13 @@ public final class OnePiece {
     }
   }
 
-  private void deliver(List<Sent> statements) {
+  private void deliver(List<Sent> statements, Conditions conditions) {
     boolean resend = false;
     Deadline longWait = Deadline.after(TimeLimits.LOCK_KEPT);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       session.cancellation().throwIfCancelled();
-      Blueprint blueprint = Blueprint.of(statements, session, planning, engines, routines);
+      Blueprint blueprint =
+          Blueprint.of(statements, conditions, session, planning, engines, routines);
       Delivery delivery =
           blueprint != null && courier.isWorthTrying(blueprint.shape())
               ? courier.to(blueprint.tableIds(), blueprint.writtenIds(), attempt > 0)
@@ -145,7 +149,7 @@ public final class OnePiece {
       if (confirmed != null
           && transaction.view().entriesAt(confirmed).definitionsAt()
               != blueprint.entries().definitionsAt()) {
-        blueprint = Blueprint.of(statements, session, planning, engines, routines);
+        blueprint = Blueprint.of(statements, conditions, session, planning, engines, routines);
       }
       if (blueprint == null || !delivery.mayHave(blueprint.tableIds(), blueprint.entries())) {
         continue;
@@ -157,7 +161,7 @@ public final class OnePiece {
       if (attempt > 0 && longWait.passed()) {
         delivery.noteLostTurn();
       }
-      switch (new Attempt(blueprint, premises, delivery, engines, resend).make()) {
+      switch (new Sending(blueprint, premises, delivery, engines, resend).make()) {
         case Delivery.Answered answered -> {
           courier.noteSuited(blueprint.shape(), true);
           keep(answered, statements, blueprint, delivery);

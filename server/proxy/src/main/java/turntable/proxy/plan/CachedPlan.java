@@ -73,7 +73,7 @@ public final class CachedPlan {
   private volatile Object agreedWith;
 
   private volatile @Nullable Literals literals;
-  private volatile @Nullable Set<Need> needs;
+  private volatile @Nullable Route route;
   private volatile boolean fixedLiterals;
   private volatile @Nullable PreparedQuery local;
   private volatile @Nullable SteppedPlan stepped;
@@ -135,7 +135,7 @@ public final class CachedPlan {
     namesEntries = model.namesEntries;
     constantErrors = model.constantErrors;
     literals = model.literals();
-    needs = model.needs();
+    route = model.route();
     sessionValues = new SessionValues(statement.bound(), List.of(), List.of());
     agreedWith = entries.stamp();
     fields = fieldsOf(statement.bound());
@@ -337,10 +337,10 @@ public final class CachedPlan {
     return callsRoutines;
   }
 
-  Set<Need> needs() {
-    Set<Need> found = needs;
+  public Route route() {
+    Route found = route;
     if (found == null) {
-      needs = found = Need.of(this);
+      route = found = Route.of(this);
     }
     return found;
   }

@@ -22,6 +22,10 @@ public enum Condition {
   SCHEMA_CHANGES,
   /** It reads through its transaction or a kept view, and not the committed versions alone. */
   OWN_VIEW,
+  /** It reads the snapshot of the statement whose stable function it is in. */
+  CALLERS_SNAPSHOT,
+  /** It is an insert that was bound to a table, and cannot be planned again. */
+  LOAD,
   /** It must see the newest rows, whatever its transaction's snapshot. */
   NEWEST_ROWS,
   /** One of its tables has every statement compared on both engines. */

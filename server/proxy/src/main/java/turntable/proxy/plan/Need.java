@@ -12,11 +12,14 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 
 /**
- * What a plan takes, beyond one engine's reading of a snapshot. No switch here has a default, so a
- * new kind of source, command or function must be given its need.
+ * What a plan takes to run. No switch here has a default, so a new kind of source, command or
+ * function must be given its need.
  */
 enum Need {
+  TABLES,
   WRITER,
+  /** It is a write that does not name its rows by key, or that could not run twice. */
+  SEARCH,
   /** Its answer tells who else holds a lock. */
   OTHERS_LOCKS,
   /** The proxy runs its writes one after another. */
@@ -41,6 +44,7 @@ enum Need {
     Stream.Builder<@Nullable Need> found = Stream.builder();
     found
         .add(of(bound.volatility()))
+        .add(plan.statement().tableIds().length == 0 ? null : TABLES)
         .add(plan.steps().isEmpty() ? null : STEPS)
         .add(RowSteps.areNeeded(bound) ? ROW_STEPS : null)
         .add(plan.callsRoutines() ? ROUTINES : null)
@@ -48,7 +52,11 @@ enum Need {
         .add(plan.sessionValues().calls().isEmpty() ? null : SESSION_VALUES);
     bound.sources().forEach(source -> found.add(of(source.role())));
     if (bound.program() instanceof Program.Write<Plan> write) {
-      found.add(of(write.command())).add(of(write.subqueryLock()));
+      found
+          .add(WRITER)
+          .add(of(write.command()))
+          .add(of(write.subqueryLock()))
+          .add(plan.statement().isKeyedInTransaction() ? null : SEARCH);
     }
     Set<Need> needs = EnumSet.noneOf(Need.class);
     found.build().flatMap(Stream::ofNullable).forEach(needs::add);

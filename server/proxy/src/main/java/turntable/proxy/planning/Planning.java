@@ -21,9 +21,13 @@ import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Runner;
+import turntable.proxy.dispatch.retry.Attempt;
+import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.Reruns;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Condition;
+import turntable.proxy.plan.Conditions;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.Shortcut;
@@ -278,8 +282,8 @@ public final class Planning {
   /**
    * Whether even a read of no table goes to an engine: it is forced there, or it starts a snapshot.
    */
-  public boolean insistsOnEngine() {
-    return transaction.modes().repeatable() || session.settings().values().forcedEngine() != null;
+  private boolean insistsOnEngine() {
+    return !Shortcut.NO_ENGINE.allows(session.host().state().conditions());
   }
 
   /** Must be called before anything that could change what a later statement sees. */
@@ -300,19 +304,46 @@ public final class Planning {
   /** {@code taken} is a read point that was asked for after the statement arrived, or null. */
   public Confirmed confirm(
       Planned statement, Place place, HeadStart meanwhile, @Nullable ReadPoint taken) {
-    for (Reruns reruns = new Reruns(); ; taken = null) {
+    return new Confirming(statement, place, meanwhile, taken).toEnd();
+  }
+
+  /** The attempts to confirm one statement. A read that has had to take locks starts again. */
+  private final class Confirming {
+    private final Planned statement;
+    private final Place place;
+    private final HeadStart meanwhile;
+    private @Nullable ReadPoint taken;
+    private boolean agreed;
+
+    Confirming(Planned statement, Place place, HeadStart meanwhile, @Nullable ReadPoint taken) {
+      this.statement = statement;
+      this.place = place;
+      this.meanwhile = meanwhile;
+      this.taken = taken;
+    }
+
+    Confirmed toEnd() {
+      return Reruns.repeat(this::attempt, this::recover);
+    }
+
+    private Attempt<Confirmed> attempt() {
+      agreed = false;
       Confirmed confirmed = agree(statement, place, meanwhile, taken);
-      try {
-        if (!locksToRead(confirmed, place)
-            || !locks.takeFor(
-                confirmed.plan(), confirmed.entries(), confirmed.point(), session.cancellation())) {
-          return confirmed;
-        }
-      } catch (StalePlanException stale) {
-        if (!reruns.allows(stale)) {
-          throw Conflicts.definitionChanged();
-        }
+      agreed = true;
+      taken = null;
+      return locksToRead(confirmed, place)
+              && locks.takeFor(
+                  confirmed.plan(), confirmed.entries(), confirmed.point(), session.cancellation())
+          ? new Attempt.Again<>()
+          : new Attempt.Done<>(confirmed);
+    }
+
+    private void recover(RerunException cause) {
+      // Before that, it is the transaction's own schema changes that have been overtaken.
+      if (!agreed) {
+        throw cause;
       }
+      Reruns.requireStalePlan(cause);
     }
   }
 
@@ -393,22 +424,24 @@ public final class Planning {
    * null. It is right only if that runs it to the end.
    */
   public @Nullable Confirmed assume(
-      Planned statement, Place place, BiPredicate<CachedPlan, Entries> setsOffWork) {
-    if (hasReusable() || transaction.changesSchema() || transaction.advisoryOwnerId() != 0) {
+      Planned statement,
+      Place place,
+      Conditions conditions,
+      BiPredicate<CachedPlan, Entries> setsOffWork) {
+    if (hasReusable() || !Shortcut.EARLY_WRITE.allows(conditions)) {
       return null;
     }
     CachedPlan plan = current(statement);
-    // A lone write would commit before the work that it sets off.
-    if (!suitsEarlyWrite(plan)
-        || (place.isAlone() && setsOffWork.test(plan, transaction.entries()))) {
+    // The engines would be compared on the assumed versions, and not on the rows that it writes.
+    boolean verified = session.services().drift().verifies(plan.statement());
+    if (!plan.route()
+        .allows(Shortcut.EARLY_WRITE, conditions.with(Condition.VERIFIED_TABLE, verified))) {
       return null;
     }
     Entries entries = transaction.entries();
-    if (!transaction.view().readsSuit(plan)) {
-      return null;
-    }
-    // The engines would be compared on the assumed versions, and not on the rows that it writes.
-    if (session.services().drift().verifies(plan.statement())) {
+    // A lone write would commit before the work that it sets off.
+    if ((place.isAlone() && setsOffWork.test(plan, entries))
+        || !transaction.view().readsSuit(plan)) {
       return null;
     }
     Runner runner = transaction.runner(plan.writes(), place);
@@ -418,14 +451,6 @@ public final class Planning {
       return null;
     }
     return new Confirmed(plan, early, early.assumed(), entries);
-  }
-
-  /**
-   * Only a writer can tell that the assumed snapshot is too old, so all of the statement must run
-   * there. It may run twice, and only values that the writer draws are kept for the second run.
-   */
-  private static boolean suitsEarlyWrite(CachedPlan plan) {
-    return Shortcut.EARLY_WRITE.suits(plan) && plan.statement().isKeyedInTransaction();
   }
 
   private boolean hasReusable() {

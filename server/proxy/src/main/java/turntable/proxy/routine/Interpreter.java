@@ -48,6 +48,7 @@ final class Interpreter {
   private final Variable found;
   private final boolean mayCommit;
   private int guardedBlocks;
+  private long rowCount;
   private @Nullable Line current;
   private @Nullable SqlException handled;
 
@@ -185,7 +186,7 @@ final class Interpreter {
   }
 
   private void count(long rows) {
-    sql.rowCount = rows;
+    rowCount = rows;
     found.value = rows > 0;
   }
 
@@ -252,7 +253,7 @@ final class Interpreter {
 
   private Value diagnostic(String item) {
     return switch (item) {
-      case "row_count" -> new Value(sql.rowCount, SqlType.INT8);
+      case "row_count" -> new Value(rowCount, SqlType.INT8);
       case "pg_context" ->
           Value.of(
               routines.interpreters.stream()
@@ -343,7 +344,7 @@ final class Interpreter {
             .with('H', "If you want to discard the results of a SELECT, use PERFORM instead.");
       }
     }
-    sql.rowCount = rows.count();
+    rowCount = rows.count();
     if (into) {
       assignFirst(run, rows, single);
     }

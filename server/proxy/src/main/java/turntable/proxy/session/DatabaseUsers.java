@@ -113,13 +113,12 @@ public final class DatabaseUsers {
     }
     Use use = enter(database.id());
     try {
-      for (Reruns reruns = new Reruns(); !use.recorded; ) {
-        if (record(database)) {
-          use.recorded = true;
-        } else {
-          reruns.allow(new StalePlanException());
+      Reruns.runUntilCurrent(() -> {
+        if (!use.recorded && !record(database)) {
+          throw new StalePlanException();
         }
-      }
+        use.recorded = true;
+      });
       session.run();
     } finally {
       leave(use);

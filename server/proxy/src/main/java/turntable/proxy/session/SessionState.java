@@ -60,7 +60,7 @@ public record SessionState(
             .with(Condition.ADVISORY_LOCKS, transaction.advisoryOwnerId() != 0)
             .with(Condition.REPEATABLE, transaction.modes().repeatable())
             .with(Condition.READ_ONLY, transaction.modes().readOnly())
-            .with(Condition.PAST, transaction.past().isEntered())
+            .with(Condition.PAST, transaction.past().isWanted())
             .with(Condition.EARLIER_WORK, !transaction.isBlank())
             .with(Condition.SCHEMA_CHANGES, transaction.changesSchema()));
   }

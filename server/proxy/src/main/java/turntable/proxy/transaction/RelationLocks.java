@@ -22,6 +22,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.lock.Lockable;
+import turntable.proxy.dispatch.retry.Attempt;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.Reruns;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -463,20 +464,29 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
         reads.ids().stream()
             .filter(id -> !unwanted.contains(id) && !work.holds(id, LockMode.READ))
             .toList();
-    for (Reruns reruns = new Reruns(); reads.areIntact(committed); ) {
-      if (open.isEmpty()) {
-        reads.epochs().forEach(work::relyOnEpoch);
-        return conditionsFor(unwanted, committed, work);
-      }
-      try {
-        lockForCommit(open, committed, work);
-        open = List.of();
-      } catch (StalePlanException stale) {
-        reruns.allow(stale);
-      }
+    if (!open.isEmpty()) {
+      Reruns.repeat(
+          () -> {
+            Entries known = cluster.mirror().current();
+            requireIntact(reads, known);
+            lockForCommit(open, known, work);
+            return new Attempt.Done<>(true);
+          },
+          cause -> {
+            Reruns.requireStalePlan(cause);
+            RetryBudget.waitFor(cluster.mirror()::confirmed);
+          });
       committed = RetryBudget.waitFor(cluster.mirror()::confirmed);
     }
-    throw Conflicts.readOvertaken();
+    requireIntact(reads, committed);
+    reads.epochs().forEach(work::relyOnEpoch);
+    return conditionsFor(unwanted, committed, work);
+  }
+
+  private static void requireIntact(RelationsRead reads, Entries committed) {
+    if (!reads.areIntact(committed)) {
+      throw Conflicts.readOvertaken();
+    }
   }
 
   private List<EntryChange> conditionsFor(Set<Long> ids, Entries committed, Transaction work) {

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.system.EmbeddedCluster;
 
 /** What turntable.needs_engine_a lists stays listed until its own row is dismissed. */
@@ -58,6 +60,32 @@ class NeedsTest {
     dismiss("name LIKE 'DELETE FROM t1%'");
     assertThat(sql.run(rows)).isEqualTo("payouts|DELETE FROM t2");
     assertThat(sql.run(held)).isEqualTo("t2|DELETE FROM t2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a | SELECT min(v) FROM t1",
+        "auto | SELECT count(*) FROM t1 FULL JOIN t2 ON t1.v = t2.v"
+            + " AND 1 = (SELECT x.v FROM t1 x WHERE x.v > t2.v AND x.v < t1.v LIMIT 1)"
+      })
+  void aCachedAnswerCountsAsARun(String engine, String read) throws SQLException {
+    String runs = "SELECT runs" + NEEDS + "WHERE kind = 'statement'";
+    String onEngines = "SELECT sum(statements) FROM turntable.engines";
+    try (Sql job = new Sql(cluster.connect())) {
+      job.run("SET turntable.engine = " + engine);
+      job.run(read);
+      sql.await(runs, "1", "SELECT 1");
+      sql.await(onEngines, "1", "SELECT 1");
+      dismiss("kind = 'statement'");
+
+      job.run(read);
+      assertThat(sql.run(runs)).isEqualTo("2");
+      job.run(read);
+      sql.await(runs, "3", "SELECT 1");
+      assertThat(sql.run(onEngines)).isEqualTo("1");
+    }
   }
 
   @Test

@@ -25,7 +25,7 @@ import turntable.sql.SqlException;
  * Sends a piece once. The drift guard wraps each run of a statement, so each step goes through it
  * inside the run of the step before, and the innermost sends them all.
  */
-final class Attempt implements Runner {
+final class Sending implements Runner {
   private final Blueprint blueprint;
   private final Premises premises;
   private final Delivery delivery;
@@ -39,7 +39,7 @@ final class Attempt implements Runner {
 
   private @Nullable SqlException failure;
 
-  Attempt(
+  Sending(
       Blueprint blueprint,
       Premises premises,
       Delivery delivery,
