@@ -1,5 +1,7 @@
 package turntable.rewrite;
 
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.JoinedDraws;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +45,8 @@ public final class Rewriter {
     Program<String> program =
         statement
             .program()
-            .map(plan -> {
+            .map(written -> {
+              Plan plan = JoinedDraws.placedForSpark(written, statement);
               outputs.add(Plans.types(plan.output()));
               context.findColumnsInUse(plan);
               return context

@@ -2,6 +2,7 @@ package turntable.kernel.eval;
 
 import static java.util.Objects.requireNonNull;
 
+import turntable.sql.plan.RowVerdict;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -112,6 +113,11 @@ public final class Compiler {
   private Evaluator compileAnew(Expr expr) {
     if (expr instanceof Expr.Call call && Once.is(call)) {
       return once(call);
+    }
+    if (RowVerdict.is(expr)) {
+      List<Expr> parts = Exprs.children(expr);
+      return new RowVerdicts(
+          InParts.compile(parts.getFirst(), this), compile(parts.getLast()), scope.newSlot());
     }
     List<Evaluator> operands = compile(Exprs.children(expr));
     int level = isVolatile(expr) ? ROW : levelOf(operands);

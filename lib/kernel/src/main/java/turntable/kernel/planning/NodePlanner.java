@@ -2,6 +2,7 @@ package turntable.kernel.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -57,8 +58,10 @@ public final class NodePlanner {
       IntFunction<IndexOffer> offers,
       boolean readSingly,
       Scope scope) {
-    Normalizer normalizer = new Normalizer(query);
-    Plan marked = Lockstep.marked(normalizer.whole(query), readSingly);
+    Plan placed =
+        JoinedDraws.placed(query, sources, (slot, field) -> offers.apply(slot).sortsBy(field));
+    Normalizer normalizer = new Normalizer(placed);
+    Plan marked = Lockstep.marked(normalizer.whole(placed), readSingly);
     Catalogue catalogue =
         new Catalogue(
             sources,

@@ -7,8 +7,27 @@ package turntable.sql.bind;
 public enum Division {
   /** Those of release fd38b102, under which a write may run a volatile subquery more than once. */
   FIRST,
+  /** Those of release a4f7e0ac. */
   SECOND,
 
   /** As the second, but the proxy computes a write's changes even if a writer could. */
-  IN_PROXY
+  IN_PROXY,
+  /** Also tests a volatile term on one table of a join once for each row. */
+  THIRD,
+  THIRD_IN_PROXY;
+
+  /** The cluster version from which every engine knows the third. */
+  public static final int THIRD_SINCE = 7;
+
+  public boolean isThird() {
+    return this == THIRD || this == THIRD_IN_PROXY;
+  }
+
+  public boolean isInProxy() {
+    return this == IN_PROXY || this == THIRD_IN_PROXY;
+  }
+
+  public Division inProxy() {
+    return isThird() ? THIRD_IN_PROXY : IN_PROXY;
+  }
 }

@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -123,7 +124,7 @@ public record Pieces(
     }
     BoundStatement split =
         SavedSources.splitForProxy(
-            division == Division.IN_PROXY ? LateRows.askedFor(statement) : statement);
+            division.isInProxy() ? LateRows.askedFor(statement) : statement);
     return new Maker(WriteDivider.canShare(split) ? split : statement, division).make();
   }
 
@@ -146,7 +147,7 @@ public record Pieces(
               .program()
               .map(query ->
                   CallOrder.forEachRow(
-                      withGuardedSides(withSteadyOperands(withLiveSettings(query)))));
+                      withGuardedSides(withSteadyOperands(withLiveSettings(withPlacedDraws(query))))));
       List<Plan> saved =
           divided instanceof Program.Write<Plan> write
               ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
@@ -183,10 +184,14 @@ public record Pieces(
     /** A query that needs no pieces by itself has them because it is read bit by bit. */
     private Plan withLiveSettings(Plan query) {
       return division != Division.FIRST
-              && ((division == Division.SECOND && !areNeeded(whole))
+              && ((!division.isInProxy() && !areNeeded(whole))
                   || LiveSettings.mayChangeIn(whole))
           ? LiveSettings.marked(query, whole)
           : query;
+    }
+
+    private Plan withPlacedDraws(Plan query) {
+      return division.isThird() ? JoinedDraws.placedInPieces(query, whole) : query;
     }
 
     private Plan withGuardedSides(Plan query) {

@@ -143,7 +143,7 @@ final class WriteDivider {
     Program.OnConflict<Plan> onConflict = write.onConflict();
     Plan update = onConflict == null ? null : onConflict.update();
     if (needProxy(update)) {
-      if (division == Division.IN_PROXY) {
+      if (division.isInProxy()) {
         return forTriggers(write);
       }
       throw SqlException.unsupported(
@@ -155,7 +155,7 @@ final class WriteDivider {
     boolean computes =
         checks
             || drawsLate
-            || division == Division.IN_PROXY
+            || division.isInProxy()
             || byTurns
             || Pieces.returnsRowByRow(write)
             || needProxy(write.changes())
@@ -351,8 +351,8 @@ final class WriteDivider {
   private boolean drawsLate(Program.Write<Plan> write) {
     return switch (division) {
       case FIRST -> false;
-      case SECOND -> LateDraws.suit(write);
-      case IN_PROXY -> write.subqueryLock() != null;
+      case SECOND, THIRD -> LateDraws.suit(write);
+      case IN_PROXY, THIRD_IN_PROXY -> write.subqueryLock() != null;
     };
   }
 

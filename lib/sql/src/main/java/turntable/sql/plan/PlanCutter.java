@@ -193,7 +193,7 @@ public final class PlanCutter {
   }
 
   /** Parents are tested first. */
-  private static boolean anyNode(Plan plan, Predicate<Plan> test) {
+  static boolean anyNode(Plan plan, Predicate<Plan> test) {
     boolean[] found = {false};
     Plans.forEach(plan, node -> found[0] |= test.test(node));
     return found[0];

@@ -16,8 +16,19 @@ record ScannedTable(Plan.Scan scan, Definition.Table table) {
         : null;
   }
 
+  static boolean hasIndexWith(BoundStatement statement, int slot, int field) {
+    return slot < statement.relations().size()
+        && statement.relations().get(slot).definition() instanceof Definition.Table table
+        && field < table.columns().size()
+        && indexesOf(table).anyMatch(index -> index.contains(table.columns().get(field).id()));
+  }
+
   /** The column ids of each, keys included. */
   Stream<List<Integer>> indexes() {
+    return indexesOf(table);
+  }
+
+  private static Stream<List<Integer>> indexesOf(Definition.Table table) {
     return Stream.concat(
             table.indexes().stream(),
             Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())

@@ -10,6 +10,16 @@ import turntable.sql.type.SqlType;
  * @param key the columns that the rows are unique and sorted by, if any
  */
 public record Source(Role role, List<String> names, List<SqlType> types, List<Integer> key) {
+  /** The field of {@code _row_id}, or -1 unless it is a stored table. */
+  int rowIdField() {
+    int field = names.size() - 2;
+    return (role == Role.TABLE || role == Role.TARGET)
+            && field >= 0
+            && names.subList(field, field + 2).equals(List.of("_row_id", "_stamp"))
+        ? field
+        : -1;
+  }
+
   public enum Role {
     /** A stored table at the read point. */
     TABLE,

@@ -67,7 +67,7 @@ public final class SourceConditions {
     return terms.isEmpty() ? node : new Plan.Filter(node, Exprs.and(terms));
   }
 
-  private List<Expr> termsOf(Plan node, Predicate<Expr> mayCopy) {
+  List<Expr> termsOf(Plan node, Predicate<Expr> mayCopy) {
     List<Expr> terms = new ArrayList<>(byNode.getOrDefault(node, List.of()));
     // A term that stays behind may be the guard of one that can fail, and so may a join.
     if (terms.removeIf(term -> !isWithin(term, node) || !mayCopy.test(term)) || reachesJoin(node)) {

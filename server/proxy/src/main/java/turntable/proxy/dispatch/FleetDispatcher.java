@@ -118,7 +118,8 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public Division division() {
-    return division.get();
+    Division known = division.get();
+    return known == Division.SECOND && links.catalog().version() >= Division.THIRD_SINCE ? Division.THIRD : known;
   }
 
   @Override

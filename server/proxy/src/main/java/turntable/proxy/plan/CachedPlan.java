@@ -1,5 +1,6 @@
 package turntable.proxy.plan;
 
+import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -351,7 +352,7 @@ public final class CachedPlan {
   }
 
   public PiecedPlan pieces(Division shared) {
-    Division division = ownDivision == null ? shared : ownDivision;
+    Division division = isInProxy() ? shared.inProxy() : ownDivision == null ? shared : ownDivision;
     PiecedPlan plan = pieced;
     if (plan == null || plan.division != division) {
       pieced = plan = new PiecedPlan(this, division);
@@ -515,14 +516,19 @@ public final class CachedPlan {
       BoundStatement read, Resources resources, IntToLongFunction estimatedRows) {
     Plan query = ((Program.Read<Plan>) read.program()).query();
     // Its reader may stop early, so no lock is taken before its row is asked for.
-    return Plans.anyExpression(
+    boolean singly =
+        Plans.anyExpression(
             query,
             expr ->
                 expr instanceof Expr.Call call
-                    && AdvisoryFunctions.includes(call.function().name()))
-        ? Planner.prepare(
-            query, read.sources(), estimatedRows, _ -> IndexOffer.NONE, true, resources)
-        : Planner.prepare(query, read.sources(), estimatedRows, resources);
+                    && AdvisoryFunctions.includes(call.function().name()));
+    return Planner.prepare(
+        JoinedDraws.placedInProxy(query, read, singly),
+        read.sources(),
+        estimatedRows,
+        _ -> IndexOffer.NONE,
+        singly,
+        resources);
   }
 
   private static void requirePopulated(BoundStatement bound, Entries entries) {

@@ -32,7 +32,7 @@ public final class PiecedPlan {
   PiecedPlan(CachedPlan whole, Division division) {
     this.division = division;
     singly =
-        division != Division.IN_PROXY
+        !division.isInProxy()
             || Pieces.areNeeded(whole.bound())
             || !whole.lateParameters().isEmpty()
             || (whole.bound().program() instanceof Program.Write<Plan> write

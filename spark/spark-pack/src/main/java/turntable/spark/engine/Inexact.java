@@ -1,5 +1,7 @@
 package turntable.spark.engine;
 
+import turntable.sql.plan.Source;
+import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,12 +31,14 @@ import turntable.sql.type.SqlType;
 final class Inexact {
   private Inexact() {}
 
-  static void refuse(Program<Plan> program, Ties ties) {
+  static void refuse(Program<Plan> program, List<Source> sources, Ties ties) {
     if (program instanceof Program.Write<Plan> write && SharedDraws.among(write.forEachRow())) {
       throw blocker("Spark would not draw from a sequence for one written row after another");
     }
     for (Plan query : program.queries()) {
       volatileCalls(query, Set.copyOf(query.output()));
+      // Spark would test a term that is still above its join for each joined row.
+      requireNone(!JoinedDraws.placed(query, sources, (_, _) -> false).equals(query));
       Plans.forEach(
           query,
           node -> {
@@ -93,7 +97,26 @@ final class Inexact {
                   .collect(Collectors.toSet()));
         }
       }
+      case Plan.Join join -> volatileCallsInJoin(join);
       default -> requireNone(Plans.anyExpression(plan, Compiler::isVolatile));
+    }
+  }
+
+  /** Spark tests a volatile condition where it stands, once for each row. */
+  private static void volatileCallsInJoin(Plan node) {
+    switch (node) {
+      case Plan.Filter(Plan input, Expr condition) -> {
+        requireNone(mayDrawForOtherRows(node));
+        var _ = readBy(List.of(condition), Set.of());
+        volatileCallsInJoin(input);
+      }
+      case Plan.Join(_, _, _, _, boolean lateral) when lateral ->
+          requireNone(Plans.anyExpression(node, Compiler::isVolatile));
+      case Plan.Project _, Plan.Join _ -> {
+        Plans.expressions(node).forEach(each -> requireNone(Exprs.any(each, Compiler::isVolatile)));
+        Plans.children(node).forEach(Inexact::volatileCallsInJoin);
+      }
+      default -> requireNone(Plans.anyExpression(node, Compiler::isVolatile));
     }
   }
 

@@ -80,7 +80,7 @@ public final class SparkEngine implements QueryEngine {
     Program<Plan> program = DialectB.compile(statement);
     List<Plan> plans = program.queries();
     Ties ties = new Ties(statement.sources());
-    Inexact.refuse(program, ties);
+    Inexact.refuse(program, statement.sources(), ties);
     StandInB standIn = new StandInB(driver.resources());
     Iterator<Integer> places = IntStream.range(0, statement.outputs().size()).iterator();
     return new Compiled(
