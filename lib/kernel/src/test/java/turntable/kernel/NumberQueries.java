@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -44,6 +45,16 @@ final class NumberQueries {
       Map<String, Numbers> tables,
       Resources resources,
       AtomicInteger checksUntilCancelled) {
+    return open(sql, parameters, tables, resources, checksUntilCancelled, plan -> plan);
+  }
+
+  static BatchStream open(
+      String sql,
+      List<Object> parameters,
+      Map<String, Numbers> tables,
+      Resources resources,
+      AtomicInteger checksUntilCancelled,
+      UnaryOperator<Plan> change) {
     Namespace namespace =
         new Namespace() {
           @Override
@@ -62,7 +73,7 @@ final class NumberQueries {
         Binder.bind((Statement.Plannable) Parser.parseStatement(sql), namespace, List.of());
     IntFunction<DataSource> sources = slot -> tables.get(bound.relations().get(slot).name());
     return Planner.prepare(
-            ((Program.Read<Plan>) bound.program()).query(),
+            change.apply(((Program.Read<Plan>) bound.program()).query()),
             bound.sources(),
             slot -> sources.apply(slot).estimatedRows(),
             resources)

@@ -23,7 +23,7 @@ public record GrantedKey(int constraint, Object value, LockMode mode) {
   public static long hash(int constraint, List<Object> values, TypeCodec[] codecs) {
     long mixed = constraint;
     for (int i = 0; i < codecs.length; i++) {
-      mixed = HashCommon.murmurHash3(mixed + 1) ^ codecs[i].hash(values.get(i));
+      mixed = HashCommon.murmurHash3(mixed + 1) ^ codecs[i].lastingHash(values.get(i));
     }
     return mixed;
   }

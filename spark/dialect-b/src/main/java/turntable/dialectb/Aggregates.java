@@ -10,6 +10,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.AggregateFunction.Intrinsic;
+import turntable.sql.function.AggregateFunction.Summary;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Decimal;
 import turntable.sql.pack.SparkType.Simple;
@@ -127,7 +128,7 @@ final class Aggregates {
     }
   }
 
-  private static final class Sum implements Accumulator {
+  private static final class Sum implements Summary {
     private final SparkType type;
     private @Nullable Object total;
 
@@ -147,6 +148,16 @@ final class Aggregates {
       if (count > 0) {
         include(sum);
       }
+    }
+
+    @Override
+    public List<Object> save() {
+      return total == null ? List.of() : List.of(total);
+    }
+
+    @Override
+    public void merge(List<?> saved) {
+      saved.forEach(this::include);
     }
 
     private void include(Object value) {

@@ -1,13 +1,13 @@
 package turntable.rewrite;
 
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.JoinedDraws;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.JoinedDraws;
+import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;

@@ -10,6 +10,8 @@ import turntable.kernel.vector.Vectors;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.Functions;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -56,9 +58,11 @@ sealed class Accumulators implements States permits Summaries {
       countValues(VALUES_PER_GROUP * Vectors.bytes(boxed), size, groupCount);
     }
     @Nullable Object[] values = new Object[arguments.length];
+    Effort effort = new Effort();
     for (int row = 0; row < size; row++) {
       for (int i = 0; i < values.length; i++) {
         values[i] = arguments[i].get(row);
+        effort.add(ValueSizes.of(values[i]));
       }
       of(groups[row]).add(values, environment);
     }

@@ -2,7 +2,6 @@ package turntable.kernel.eval;
 
 import static java.util.Objects.requireNonNull;
 
-import turntable.sql.plan.RowVerdict;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -18,6 +17,8 @@ import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
@@ -25,6 +26,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Once;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.RowVerdict;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 
@@ -237,7 +239,9 @@ public final class Compiler {
           Vector values = value.evaluate(rows, run);
           Vector arrays = array.evaluate(rows, run);
           VectorBuilder results = new VectorBuilder(Form.BOOLEANS, rows.size());
+          Effort effort = new Effort();
           for (int row = 0; row < rows.size(); row++) {
+            effort.add(ValueSizes.of(arrays.get(row)));
             results.append(
                 arrays.get(row) instanceof List<?> elements
                     ? comparer.quantify(compare.all(), values.get(row), SqlArrays.flatten(elements))

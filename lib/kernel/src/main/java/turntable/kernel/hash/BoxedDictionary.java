@@ -7,6 +7,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Vector;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.SqlType;
 
@@ -33,9 +34,13 @@ final class BoxedDictionary extends Dictionary {
 
   @Override
   public int[] ids(Vector vector, boolean add) {
+    Effort effort = new Effort();
     if (vector instanceof Vector.Decimals decimals && vector.size() >= RECENT_VALUES) {
       return byCode(
-          vector, new Vector.Longs(decimals.unscaled(), decimals.nulls(), vector.size()), add);
+          vector,
+          new Vector.Longs(decimals.unscaled(), decimals.nulls(), vector.size()),
+          add,
+          effort);
     }
     if (vector instanceof Vector.Booleans booleans) {
       byte[] codes = new byte[vector.size()];
@@ -50,13 +55,13 @@ final class BoxedDictionary extends Dictionary {
     }
     int[] ids = new int[vector.size()];
     if (vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
-      byDictionary(boxed.codes(), boxed.dictionary(), ids, add);
+      byDictionary(boxed.codes(), boxed.dictionary(), ids, add, effort);
     } else if (equality.plain()
         && ids.length >= RECENT_VALUES
         && vector instanceof Vector.Boxed boxed) {
-      byInstance(boxed.values(), ids, add);
+      byInstance(boxed.values(), ids, add, effort);
     } else {
-      Arrays.setAll(ids, row -> idOf(vector.get(row), add));
+      Arrays.setAll(ids, row -> idOf(vector.get(row), add, effort));
     }
     return ids;
   }
@@ -67,13 +72,13 @@ final class BoxedDictionary extends Dictionary {
   }
 
   /** Boxes each distinct value once, given a long that stands for each. */
-  private int[] byCode(Vector vector, Vector.Longs codes, boolean add) {
+  private int[] byCode(Vector vector, Vector.Longs codes, boolean add, Effort effort) {
     LongDictionary distinct = new LongDictionary(true);
     int[] ids = distinct.ids(codes, true);
     int[] translated = new int[distinct.size()];
     for (int row = 0, met = 0; row < ids.length; row++) {
       if (ids[row] == met) {
-        translated[met++] = idOf(vector.get(row), add);
+        translated[met++] = idOf(vector.get(row), add, effort);
       }
       ids[row] = translated[ids[row]];
     }
@@ -85,7 +90,7 @@ final class BoxedDictionary extends Dictionary {
    * reading it.
    */
   @SuppressWarnings("ReferenceEquality")
-  private void byInstance(@Nullable Object[] values, int[] ids, boolean add) {
+  private void byInstance(@Nullable Object[] values, int[] ids, boolean add, Effort effort) {
     @Nullable Object[] recent = new Object[RECENT_VALUES];
     int[] recentIds = new int[RECENT_VALUES];
     for (int row = 0; row < ids.length; row++) {
@@ -95,32 +100,36 @@ final class BoxedDictionary extends Dictionary {
               >>> (Integer.SIZE - RECENT_BITS);
       if (value == null || recent[place] != value) {
         recent[place] = value;
-        recentIds[place] = idOf(value, add);
+        recentIds[place] = idOf(value, add, effort);
       }
       ids[row] = recentIds[place];
     }
   }
 
-  private void byDictionary(byte[] codes, @Nullable Object[] dictionary, int[] ids, boolean add) {
+  private void byDictionary(
+      byte[] codes, @Nullable Object[] dictionary, int[] ids, boolean add, Effort effort) {
     int[] translated = new int[dictionary.length];
     Arrays.fill(translated, UNASKED);
     for (int row = 0; row < ids.length; row++) {
       int code = codes[row];
       if (translated[code] == UNASKED) {
-        translated[code] = idOf(dictionary[code], add);
+        translated[code] = idOf(dictionary[code], add, effort);
       }
       ids[row] = translated[code];
     }
   }
 
-  private int idOf(@Nullable Object value, boolean add) {
+  private int idOf(@Nullable Object value, boolean add, Effort effort) {
     if (value == null) {
       return idOfNull(add);
     }
+    long steps = equality.steps(value);
+    effort.add(steps);
     int hash = equality.hash(value);
     int cell = table.first(hash);
     int id = table.idAt(cell);
     while (id != ABSENT && !equality.holds(known.get(id), value)) {
+      effort.add(steps);
       cell = table.next(hash, cell);
       id = table.idAt(cell);
     }

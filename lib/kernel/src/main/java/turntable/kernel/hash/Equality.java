@@ -3,6 +3,8 @@ package turntable.kernel.hash;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.RowOrder;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
@@ -21,6 +23,11 @@ record Equality(TypeCodec codec, boolean plain) {
       return text.hashCode();
     }
     return (value == null || plain) ? Objects.hashCode(value) : Long.hashCode(codec.hash(value));
+  }
+
+  /** About what it takes to hash or compare the value, in the steps of an {@link Effort}. */
+  long steps(@Nullable Object value) {
+    return plain ? ValueSizes.OBJECT_BYTES : ValueSizes.of(value);
   }
 
   boolean holds(@Nullable Object left, @Nullable Object right) {

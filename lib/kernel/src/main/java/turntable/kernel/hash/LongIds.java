@@ -1,12 +1,16 @@
 package turntable.kernel.hash;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import turntable.sql.memory.Effort;
 
 /** An open-addressed table from longs to their ids. */
 final class LongIds {
   static final int ABSENT = -1;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int FIRST_BITS = 4;
+
+  /** Only keys that crowd one part of the table need so many. */
+  private static final int PROBES_BETWEEN_PAUSES = 1024;
 
   /** Pairs of a key and its id plus one, side by side so that a probe reads one cache line. */
   private long[] cells = new long[2 << FIRST_BITS];
@@ -60,13 +64,17 @@ final class LongIds {
   private int cellOf(long key) {
     long[] table = cells;
     int cell = (int) ((key * GOLDEN_RATIO) >>> shift) << 1;
-    while (table[cell] != key && table[cell + 1] != 0) {
+    for (int probes = 1; table[cell] != key && table[cell + 1] != 0; probes++) {
+      if (probes % PROBES_BETWEEN_PAUSES == 0) {
+        Effort.pause();
+      }
       cell = (cell + 2) & (table.length - 1);
     }
     return cell;
   }
 
   private void grow() {
+    Effort.pause();
     long[] old = cells;
     cells = new long[old.length * 2];
     shift--;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.SqlType;
 
@@ -55,13 +56,15 @@ final class WideKeys {
     int count = rows.size();
     long[] hashes = new long[count];
     long[] longs = longsOf(rows, hashes);
-    @Nullable Object[] boxed = boxedOf(rows, hashes);
+    Effort effort = new Effort();
+    @Nullable Object[] boxed = boxedOf(rows, hashes, effort);
     int[] ids = new int[count];
     for (int row = 0; row < count; row++) {
       int hash = (int) (hashes[row] >>> Integer.SIZE);
       int cell = table.first(hash);
       int id = table.idAt(cell);
       while (id != Dictionary.ABSENT && !isKey(id, longs, boxed, row)) {
+        effort.add(ValueSizes.OBJECT_BYTES);
         cell = table.next(hash, cell);
         id = table.idAt(cell);
       }
@@ -93,13 +96,14 @@ final class WideKeys {
     return all;
   }
 
-  private @Nullable Object[] boxedOf(Rows rows, long[] hashes) {
+  private @Nullable Object[] boxedOf(Rows rows, long[] hashes, Effort effort) {
     int width = boxedColumns.length;
     @Nullable Object[] all = new Object[hashes.length * width];
     for (int i = 0; i < width; i++) {
       Vector column = rows.column(boxedColumns[i]);
       for (int row = 0; row < hashes.length; row++) {
         Object value = column instanceof Vector.Boxed texts ? texts.get(row) : column.get(row);
+        effort.add(equalities[i].steps(value));
         all[row * width + i] = value;
         hashes[row] = mix(hashes[row], equalities[i].hash(value));
       }

@@ -2,7 +2,6 @@ package turntable.kernel.planning;
 
 import static java.util.Objects.requireNonNull;
 
-import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,6 +27,7 @@ import turntable.kernel.spill.Spool;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.JoinedDraws;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plan.Assignment;
 import turntable.sql.plan.Plans;

@@ -99,27 +99,33 @@ public record Ordering(List<Key> keys) {
   Rows sort(Rows rows, int limit) {
     int[] places = Rows.sequence(0, rows.size());
     int count = Math.min(limit, places.length);
-    sortFrom(0, rows, new long[keys.size()][], places, 0, places.length, count);
+    sortFrom(0, rows, new Column[keys.size()], places, 0, places.length, count);
     return rows.pick(places, count);
   }
 
-  /**
-   * Sorts a range by one key, and then each run of ties by the next. {@code ranks} caches each key
-   * as longs.
-   */
+  /** A key as longs, if it has any, and its order. */
+  private record Column(long[] ranks, RowOrder order) {
+    static Column of(Vector vector, Key key) {
+      long[] ranks = Ordering.ranks(vector, key);
+      return new Column(
+          ranks,
+          ranks.length > 0
+              ? (i, j) -> Long.compare(ranks[i], ranks[j])
+              : key.between(vector, vector));
+    }
+  }
+
+  /** Sorts a range by one key, and then each run of ties by the next. It fills {@code columns}. */
   private void sortFrom(
-      int index, Rows rows, long[][] ranks, int[] places, int from, int to, int wanted) {
+      int index, Rows rows, Column[] columns, int[] places, int from, int to, int wanted) {
     if (index == keys.size() || to - from < 2) {
       return;
     }
-    Key key = keys.get(index);
-    Vector vector = rows.column(key.column);
-    if (ranks[index] == null) {
-      ranks[index] = ranks(vector, key);
+    if (columns[index] == null) {
+      columns[index] = Column.of(rows.column(keys.get(index).column), keys.get(index));
     }
-    long[] rank = ranks[index];
-    RowOrder order =
-        rank.length > 0 ? (i, j) -> Long.compare(rank[i], rank[j]) : key.between(vector, vector);
+    long[] rank = columns[index].ranks;
+    RowOrder order = columns[index].order;
     if (rank.length > 0) {
       LongArrays.radixSortIndirect(places, rank, from, to, true);
     } else {
@@ -133,7 +139,7 @@ public record Ordering(List<Key> keys) {
       while (end < to && order.compare(places[start], places[end]) == 0) {
         end++;
       }
-      sortFrom(index + 1, rows, ranks, places, start, end, wanted);
+      sortFrom(index + 1, rows, columns, places, start, end, wanted);
     }
   }
 

@@ -11,6 +11,7 @@ import turntable.kernel.spill.SpillFile;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.RowOrder;
+import turntable.sql.memory.Effort;
 
 /**
  * Sorts the rows it is given. It keeps only as many as are wanted, and writes sorted runs to disk
@@ -82,7 +83,12 @@ public final class Sorter {
     } else if (!buffer.isEmpty()) {
       sortedRuns.add(RowStream.of(takeSorted()));
     }
-    return Merge.of(sortedRuns, ordering).then(this::release);
+    return Merge.of(sortedRuns, ordering)
+        .map(rows -> {
+          Effort.pause();
+          return rows;
+        })
+        .then(this::release);
   }
 
   private void release() {

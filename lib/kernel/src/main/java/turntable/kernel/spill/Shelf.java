@@ -10,6 +10,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.ValueSizes;
 
 /**
@@ -100,6 +101,8 @@ public final class Shelf {
 
   private void closeIfFull() {
     if (open.size() == PAGE_ROWS || bytesToWrite >= PAGE_BYTES) {
+      // Every loop over a window's rows fills a shelf.
+      Effort.pause();
       pages.add(store(open.build()));
       pageStarts.add(openStart);
       openStart += open.size();

@@ -9,6 +9,7 @@ import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
+import turntable.sql.memory.Effort;
 
 /**
  * Keeps a stream's rows for any number of readers. It reads the stream only as far as some reader
@@ -40,6 +41,7 @@ public final class Spool {
 
       @Override
       public @Nullable Rows next() {
+        Effort.pause();
         synchronized (Spool.this) {
           do {
             if (batch < held.size()) {

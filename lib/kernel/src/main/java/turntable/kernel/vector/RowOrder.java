@@ -3,6 +3,8 @@ package turntable.kernel.vector;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 
@@ -24,7 +26,12 @@ public interface RowOrder {
       // Adding zero makes -0 equal to 0; Double.compare already puts NaN last.
       return (i, j) -> Double.compare(a.values()[i] + 0.0, b.values()[j] + 0.0);
     }
-    return (i, j) -> codec.compare(requireNonNull(left.get(i)), requireNonNull(right.get(j)));
+    Effort effort = new Effort();
+    return (i, j) -> {
+      Object value = requireNonNull(left.get(i));
+      effort.add(ValueSizes.of(value));
+      return codec.compare(value, requireNonNull(right.get(j)));
+    };
   }
 
   private static RowOrder ofLongs(long[] left, long[] right) {

@@ -3,14 +3,19 @@ package turntable.kernel.window;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.ValueMeter;
 import turntable.kernel.spill.Shelf;
 import turntable.kernel.vector.Form;
+import turntable.sql.SqlException;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.AggregateFunction.Intrinsic;
+import turntable.sql.function.AggregateFunction.Summary;
+import turntable.sql.memory.Effort;
+import turntable.sql.plan.Ties;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.type.Environment;
 import turntable.sql.type.TypeCodec;
@@ -22,13 +27,19 @@ import turntable.sql.type.Types;
  * added up again, since a float total depends on the order of its terms.
  */
 final class FrameAggregate {
+  private static final int STEPS_PER_ROW = 16;
+
   private final AggregateFunction function;
   private final Chunk chunk;
   private final List<Shelf> arguments;
   private final @Nullable Shelf included;
   private final Frames frames;
   private final Environment environment;
-  private final @Nullable SegmentTree tree;
+  private final Effort effort = new Effort();
+
+  /** The result for a frame's ranges, if a tree gives it. */
+  private final @Nullable Function<int[], @Nullable Object> tree;
+
   private final @Nullable Object[] values;
 
   // The accumulator holds the rows from start to end, and result is its result.
@@ -63,7 +74,7 @@ final class FrameAggregate {
   @Nullable Object result(int row) {
     int[] ranges = frames.ranges(row);
     if (tree != null) {
-      return fromTree(tree, ranges);
+      return tree.apply(ranges);
     }
     if (ranges.length == 2 && ranges[0] == start && ranges[1] >= end) {
       if (ranges[1] == end) {
@@ -90,12 +101,17 @@ final class FrameAggregate {
 
   private void add(int from, int to) {
     for (int row = from; row < to; row++) {
-      if (isIncluded(row)) {
-        for (int i = 0; i < values.length; i++) {
-          values[i] = arguments.get(i).get(row);
-        }
-        accumulator.add(values, environment);
+      addTo(accumulator, row);
+    }
+  }
+
+  private void addTo(Accumulator total, int row) {
+    effort.add(STEPS_PER_ROW);
+    if (isIncluded(row)) {
+      for (int i = 0; i < values.length; i++) {
+        values[i] = arguments.get(i).get(row);
       }
+      total.add(values, environment);
     }
   }
 
@@ -108,7 +124,45 @@ final class FrameAggregate {
                     && frames.starts().intAt(row) < frames.ends().intAt(row - 1));
   }
 
-  private @Nullable SegmentTree tree() {
+  private @Nullable Function<int[], @Nullable Object> tree() {
+    SegmentTree ofValues = treeOfValues();
+    if (ofValues != null) {
+      return ranges -> fromValues(ofValues, ranges);
+    }
+    SegmentTree ofStates =
+        accumulator instanceof Summary && !Ties.rounds(function) ? treeOfStates() : null;
+    return ofStates == null ? null : ranges -> merged(ofStates.fold(ranges)).result(environment);
+  }
+
+  /** Null if a total overflows, since that may be one that no frame has. */
+  private @Nullable SegmentTree treeOfStates() {
+    Shelf leaves = chunk.newShelf(Form.BOXED, Chunk.MOVING_PAGES);
+    try {
+      for (int row = 0; row < chunk.size(); row++) {
+        Summary state = merged();
+        addTo(state, row);
+        leaves.add(state.save());
+      }
+      return new SegmentTree(chunk, leaves, (left, right) -> merged(left, right).save());
+    } catch (SqlException e) {
+      if (!e.state().isAboutData()) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private Summary merged(@Nullable Object... states) {
+    Summary total = (Summary) function.accumulator().get();
+    for (Object state : states) {
+      if (state != null) {
+        total.merge((List<?>) state);
+      }
+    }
+    return total;
+  }
+
+  private @Nullable SegmentTree treeOfValues() {
     Intrinsic intrinsic = function.intrinsic();
     if (intrinsic == Intrinsic.NONE || values.length > 1) {
       return null;
@@ -138,7 +192,7 @@ final class FrameAggregate {
         });
   }
 
-  private @Nullable Object fromTree(SegmentTree segments, int[] ranges) {
+  private @Nullable Object fromValues(SegmentTree segments, int[] ranges) {
     long count = segments.count(ranges);
     return switch (function.intrinsic()) {
       case COUNT -> count;

@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +13,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.CallOrder;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.JoinedDraws;
 import turntable.sql.plan.LiveSettings;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanCutter;
@@ -123,8 +123,7 @@ public record Pieces(
       return new Maker(statement, division).make();
     }
     BoundStatement split =
-        SavedSources.splitForProxy(
-            division.isInProxy() ? LateRows.askedFor(statement) : statement);
+        SavedSources.splitForProxy(division.isInProxy() ? LateRows.askedFor(statement) : statement);
     return new Maker(WriteDivider.canShare(split) ? split : statement, division).make();
   }
 
@@ -147,7 +146,8 @@ public record Pieces(
               .program()
               .map(query ->
                   CallOrder.forEachRow(
-                      withGuardedSides(withSteadyOperands(withLiveSettings(withPlacedDraws(query))))));
+                      withGuardedSides(
+                          withSteadyOperands(withLiveSettings(withPlacedDraws(query))))));
       List<Plan> saved =
           divided instanceof Program.Write<Plan> write
               ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
@@ -184,8 +184,7 @@ public record Pieces(
     /** A query that needs no pieces by itself has them because it is read bit by bit. */
     private Plan withLiveSettings(Plan query) {
       return division != Division.FIRST
-              && ((!division.isInProxy() && !areNeeded(whole))
-                  || LiveSettings.mayChangeIn(whole))
+              && ((!division.isInProxy() && !areNeeded(whole)) || LiveSettings.mayChangeIn(whole))
           ? LiveSettings.marked(query, whole)
           : query;
     }

@@ -226,7 +226,8 @@ public final class JoinedDraws {
         return true;
       }
       // A writer runs its query again for each chunk of its target, and to check changed rows.
-      if (mayStop || (runner == Runner.KERNEL && hasTarget(tree.root()) && !hasTarget(draw.input()))) {
+      if (mayStop
+          || (runner == Runner.KERNEL && hasTarget(tree.root()) && !hasTarget(draw.input()))) {
         return false;
       }
       // The join follows a term into the proxy, which can look nothing up.
@@ -287,14 +288,16 @@ public final class JoinedDraws {
         return rows;
       }
       // What the other terms imply for it is tested first.
-      List<Expr> terms = conditions.termsOf(input, term -> !Exprs.any(term, JoinedDraws::isUncopiable));
+      List<Expr> terms =
+          conditions.termsOf(input, term -> !Exprs.any(term, JoinedDraws::isUncopiable));
       if (own != null) {
         terms.removeAll(own);
         terms.addAll(own);
         return withSubqueries(new Plan.Filter(rows, Exprs.and(terms)));
       }
       Plan.Scan scan = scanOf(input);
-      int field = scan == null || runner == Runner.PROXY ? -1 : sources.get(scan.slot()).rowIdField();
+      int field =
+          scan == null || runner == Runner.PROXY ? -1 : sources.get(scan.slot()).rowIdField();
       return field >= 0
           ? withField(rows, field, requireNonNull(number))
           : numbered(new Plan.Filter(rows, Exprs.and(terms)), requireNonNull(number));

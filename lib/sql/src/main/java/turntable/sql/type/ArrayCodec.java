@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,18 @@ record ArrayCodec(SqlType type, TypeCodec element, int elementId) implements Typ
 
   @Override
   public long hash(Object value) {
+    return hash(value, element::hash);
+  }
+
+  @Override
+  public long lastingHash(Object value) {
+    return hash(value, element::lastingHash);
+  }
+
+  private static long hash(Object value, ToLongFunction<Object> ofElement) {
     long hash = 0;
     for (Object item : SqlArrays.flatten((List<?>) value)) {
-      hash = Wire.mix(hash + (item == null ? 1 : element.hash(item)));
+      hash = Wire.mix(hash + (item == null ? 1 : ofElement.applyAsLong(item)));
     }
     return hash;
   }

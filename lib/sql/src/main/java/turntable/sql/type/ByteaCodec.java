@@ -12,6 +12,11 @@ record ByteaCodec() implements TypeCodec {
 
   @Override
   public long hash(Object value) {
+    return Wire.hash((byte[]) value);
+  }
+
+  @Override
+  public long lastingHash(Object value) {
     return Wire.mix(Arrays.hashCode((byte[]) value));
   }
 

@@ -112,6 +112,11 @@ public record InetCodec() implements TypeCodec {
   }
 
   @Override
+  public long lastingHash(Object value) {
+    return new ByteaCodec().lastingHash(value);
+  }
+
+  @Override
   public String toText(Object value, Environment environment) {
     byte[] inet = (byte[]) value;
     return maskLength(inet) == Byte.SIZE * inet[0] ? host(inet) : withMask(inet);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Json and jsonb. SQL gives only jsonb an order; json is ordered by its text for internal use. */
@@ -62,18 +63,27 @@ record JsonCodec(TypeKind kind) implements TypeCodec {
 
   @Override
   public long hash(Object value) {
-    return kind == TypeKind.JSON ? Wire.mix(value.hashCode()) : hashTree(parse(value));
+    return hash(value, number -> Types.codec(SqlType.NUMERIC).hash(new BigDecimal(number)));
   }
 
-  private static long hashTree(Json json) {
+  @Override
+  public long lastingHash(Object value) {
+    return hash(value, number -> Double.doubleToLongBits(Double.parseDouble(number)));
+  }
+
+  private long hash(Object value, ToLongFunction<String> ofNumber) {
+    return kind == TypeKind.JSON ? Wire.mix(value.hashCode()) : hashTree(parse(value), ofNumber);
+  }
+
+  private static long hashTree(Json json, ToLongFunction<String> ofNumber) {
     long hash =
         switch (json.typeName()) {
-          case "number" -> Double.doubleToLongBits(Double.parseDouble(json.text()));
+          case "number" -> ofNumber.applyAsLong(json.text());
           case "array", "object" -> 0;
           default -> json.text().hashCode();
         };
     for (Json member : members(json)) {
-      hash = Wire.mix(hash) + hashTree(member);
+      hash = Wire.mix(hash) + hashTree(member, ofNumber);
     }
     return Wire.mix(hash);
   }

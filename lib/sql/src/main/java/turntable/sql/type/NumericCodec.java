@@ -14,6 +14,8 @@ record NumericCodec(SqlType type) implements TypeCodec {
   private static final int POSITIVE_INFINITY = 0xd000;
   private static final int NEGATIVE_INFINITY = 0xf000;
 
+  private static final int LONG_DIGITS = 18;
+
   /** It means nothing, but PostgreSQL sends it. */
   private static final int SCALE_OF_INFINITY = 32;
 
@@ -24,6 +26,18 @@ record NumericCodec(SqlType type) implements TypeCodec {
 
   @Override
   public long hash(Object value) {
+    if (value instanceof BigDecimal number && number.precision() > LONG_DIGITS) {
+      BigDecimal bare = number.stripTrailingZeros();
+      if (bare.precision() > LONG_DIGITS) {
+        return Wire.mix(Wire.hash(bare.unscaledValue().toByteArray()) + bare.scale());
+      }
+    }
+    return lastingHash(value);
+  }
+
+  /** It has only the lowest 64 bits of the digits. */
+  @Override
+  public long lastingHash(Object value) {
     if (value instanceof BigDecimal number) {
       BigDecimal bare = number.stripTrailingZeros();
       return Wire.mix(bare.unscaledValue().longValue() * 31 + bare.scale());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -60,11 +61,25 @@ record RecordCodec(NamedType.@Nullable Row named, Map<Integer, SqlType> declared
 
   @Override
   public long hash(Object value) {
+    return hash(value, TypeCodec::hash);
+  }
+
+  @Override
+  public long lastingHash(Object value) {
+    return hash(value, TypeCodec::lastingHash);
+  }
+
+  private static long hash(Object value, ToLongBiFunction<TypeCodec, Object> ofField) {
     RowValue row = (RowValue) value;
     long hash = 0;
     for (int i = 0; i < row.size(); i++) {
       Object field = row.get(i);
-      hash = Wire.mix(hash + (field == null ? 1 : Types.codec(row.types().get(i)).hash(field)));
+      hash =
+          Wire.mix(
+              hash
+                  + (field == null
+                      ? 1
+                      : ofField.applyAsLong(Types.codec(row.types().get(i)), field)));
     }
     return hash;
   }

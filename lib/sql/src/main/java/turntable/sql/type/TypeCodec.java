@@ -7,9 +7,17 @@ public interface TypeCodec {
 
   /**
    * Hashes so that values which compare equal, such as 1.0 and 1.00, agree. The same in every
-   * process.
+   * process of one build.
    */
   long hash(Object value);
+
+  /**
+   * As {@link #hash}, but the same in every release, since indexes and the catalog store it. Long
+   * numbers that differ can share it.
+   */
+  default long lastingHash(Object value) {
+    return hash(value);
+  }
 
   String toText(Object value, Environment environment);
 

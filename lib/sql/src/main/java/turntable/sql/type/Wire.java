@@ -18,6 +18,14 @@ final class Wire {
     return bits ^ (bits >>> 32);
   }
 
+  static long hash(byte[] bytes) {
+    long hash = bytes.length;
+    for (byte each : bytes) {
+      hash = (hash + (each & 0xff)) * 0x100000001b3L;
+    }
+    return mix(hash);
+  }
+
   static byte[] bigEndian(long value, int width) {
     byte[] bytes = new byte[width];
     for (int i = 0; i < width; i++) {

@@ -119,7 +119,9 @@ public final class FleetDispatcher implements Dispatcher {
   @Override
   public Division division() {
     Division known = division.get();
-    return known == Division.SECOND && links.catalog().version() >= Division.THIRD_SINCE ? Division.THIRD : known;
+    return known == Division.SECOND && links.catalog().version() >= Division.THIRD_SINCE
+        ? Division.THIRD
+        : known;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package turntable.proxy.plan;
 
-import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +36,7 @@ import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.JoinedDraws;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;

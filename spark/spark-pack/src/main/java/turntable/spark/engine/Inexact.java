@@ -1,7 +1,5 @@
 package turntable.spark.engine;
 
-import turntable.sql.plan.Source;
-import turntable.sql.plan.JoinedDraws;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,9 +16,11 @@ import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.JoinedDraws;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
 import turntable.sql.plan.Ties;
 import turntable.sql.type.SqlType;
 

@@ -66,7 +66,7 @@ record KeyPart(int field, int nullTest, SqlType type, boolean descending, boolea
     out.add(PRESENT);
     int start = out.size();
     boolean exact = isOrdered();
-    switch (exact ? value : Types.codec(type).hash(value)) {
+    switch (exact ? value : Types.codec(type).lastingHash(value)) {
       case Long number -> out.addNumber(number);
       case String text -> exact = writeBytes(significant(text).getBytes(UTF_8), out);
       case byte[] bytes -> exact = writeBytes(bytes, out);

@@ -225,9 +225,14 @@ class SparkEngineTest {
         "CREATE TABLE sampled AS SELECT g AS id, g % 2 AS v, 0.5::float8 AS share FROM generate_series(1, 100) g",
         "ALTER TABLE sampled SET ENGINE b");
     assertThat(
-            one.must(
-                "SELECT a.id FROM sampled a JOIN sampled b USING (v) WHERE random() < a.share")
- .split(", ")).satisfies(ids -> assertThat(Arrays.stream(ids).collect(Collectors.groupingBy(id -> id, Collectors.counting())).values()).containsOnly(50L));
+            one.must("SELECT a.id FROM sampled a JOIN sampled b USING (v) WHERE random() < a.share")
+                .split(", "))
+        .satisfies(ids ->
+            assertThat(
+                    Arrays.stream(ids)
+                        .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
+                        .values())
+                .containsOnly(50L));
   }
 
   @Test
