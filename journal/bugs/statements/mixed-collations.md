@@ -9,8 +9,11 @@ both, an index on such an expression, and `IN` over a subquery. Both collations 
 Failing on the grouping had been tried and undone, since the check of a unique index's keys groups too. That check now states its collation.
 `min`, `max`, `least` and `greatest` count their values, and fail only on several. A recursive query that starts in a named collation must keep it.
 
-**Open (`mixed-collations`).** A recursive query that starts in the default collation may gain another, where PostgreSQL gives `42P21`. The catalogs' texts have the default here and `C` there,
-so that check would refuse good queries on them. In a statement with volatile or session calls, `max` and the like may still fail on one value, as counting would repeat the calls.
+**Left open at first.** A recursive query that started in the default collation could gain another, where PostgreSQL gives `42P21`. And beside a volatile call `max` and the like failed on one value, as counting would have repeated the call.
+
+**Second fix.** Counting is gone. Without a collation the binder calls `pg_only_value` or `pg_only_row`, which read each value once and fail on the second.
+The recursive check now holds for the default too. Turned on by itself it refused 8 good queries of 16 over the catalogs, because their first terms were not derived as `C`: values of the type `name`, a function's column in `FROM`, and `ARRAY(SELECT ...)`.
+Those, the fields of rows and ordered-set aggregates are now derived. So a new view can have `C` where an older one of the same text stored the default. `CREATE OR REPLACE VIEW` therefore also accepts what the old query derives today.
 
 **Test.** `cases/collations.txt`.
 

@@ -39,7 +39,7 @@ final class AggregateBinder {
       requireConstantInGroup(arguments, scope);
       arguments.addFirst(order.getFirst().value());
     } else {
-      function = plain(name, call, arguments);
+      function = plain(name, call, arguments, binding);
     }
     if (call.distinct()) {
       requireSortedByArguments(
@@ -103,12 +103,14 @@ final class AggregateBinder {
     return fits ? value : CallBinder.scalar(binding, "pg_percentile", List.of(value, fraction));
   }
 
-  static AggregateFunction plain(String name, FunctionCall call, List<Expr> arguments) {
+  static AggregateFunction plain(
+      String name, FunctionCall call, List<Expr> arguments, Binding binding) {
     // PostgreSQL looks for the function with the sort keys as its last arguments.
     if (call.withinGroup() && arguments.size() + call.order().size() == 1) {
       throw notOrderedSet(name);
     }
-    AggregateFunction function = Functions.aggregate(name, Coercions.types(arguments));
+    AggregateFunction function =
+        Functions.aggregate(binding.collations().picking(name, call), Coercions.types(arguments));
     if (call.withinGroup()) {
       throw notOrderedSet(name);
     }

@@ -18,9 +18,10 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
@@ -39,8 +40,6 @@ public final class Collations {
           "lower",
           "upper",
           "initcap",
-          "min",
-          "max",
           "position",
           "strpos",
           "replace",
@@ -70,6 +69,15 @@ public final class Collations {
       ofColumns.remove(column.id());
     } else {
       ofColumns.put(column.id(), collation);
+    }
+  }
+
+  /** For the columns of a set-returning function. Only a lone one follows the arguments. */
+  void declareResults(List<Column> columns, List<Expr> arguments) {
+    for (Column column : columns) {
+      if (isText(new Expr.Reference(column))) {
+        declare(column, ofResult(column.type(), columns.size() == 1 ? arguments : List.of()));
+      }
     }
   }
 
@@ -106,6 +114,15 @@ public final class Collations {
       default ->
           Exprs.children(value).stream().map(this::of).reduce(Derivation.DEFAULT, Derivation::meet);
     };
+  }
+
+  /** That of a function's result. Without a text among its arguments, it is that of its type. */
+  private Derivation ofResult(SqlType type, List<Expr> arguments) {
+    return arguments.stream()
+        .filter(Collations::isText)
+        .map(this::of)
+        .reduce(Derivation::meet)
+        .orElse(Derivation.implicit(type.kind() == TypeKind.NAME ? "C" : type.collation()));
   }
 
   private static boolean isText(Expr value) {
@@ -176,7 +193,7 @@ public final class Collations {
    * @param older whether it is in a view from before columns had collations, which must go on
    *     working
    */
-  Expr note(Expression written, Expr value, BooleanSupplier older, Scope scope) {
+  Expr note(Expression written, Expr value, BooleanSupplier older) {
     noteClauses(written, value.type());
     String stated = named.get(written);
     String ofDomain = written instanceof Expression.Cast ? value.type().collation() : null;
@@ -185,15 +202,13 @@ public final class Collations {
       result = with(value, Derivation.explicit(stated));
     } else if (ofDomain != null) {
       result = with(value, Derivation.implicit(ofDomain));
+    } else if (value.type().kind() == TypeKind.NAME && !(value instanceof Expr.Reference)) {
+      result = with(value, ofResult(value.type(), Exprs.children(value)));
     }
     if (allDefault()) {
       return result;
     }
-    Derivation input =
-        operandsOf(written).stream()
-            .map(operand -> bound.getOrDefault(operand, Derivation.DEFAULT))
-            .reduce(Derivation::meet)
-            .orElse(Derivation.DEFAULT);
+    Derivation input = ofInputs(written);
     if (written instanceof Expression.FunctionCall || written instanceof Expression.SpecialForm) {
       // The value of an aggregate or a NULLIF does not show all its arguments.
       result = with(result, of(result).meet(input).meet(Derivation.DEFAULT));
@@ -202,43 +217,29 @@ public final class Collations {
     bound.put(
         written,
         result.type().equals(SqlType.TEXT) ? of(result) : of(result).meet(Derivation.DEFAULT));
-    if (input.isKnown() || !needsOne(written)) {
-      return result;
-    }
-    // Counting computes the values again, which a call could tell.
-    Expression count = scope.binding().mayReadSession() ? null : countOfValues(written);
-    return count == null
-        ? failing(result)
-        : like(result, failingIfSeveral(scope.bind(count), result));
+    return input.isKnown() || !needsOne(written) ? result : failing(result);
   }
 
-  /** For what picks the greatest or least of its values, which compares nothing if it has one. */
-  private static @Nullable Expression countOfValues(Expression written) {
-    return switch (written) {
-      case Expression.SpecialForm form when form.form() != Expression.Form.NULLIF ->
-          Expression.FunctionCall.of("num_nonnulls", form.arguments(), form.position());
-      case Expression.FunctionCall call when call.name().name().matches("min|max") ->
-          new Expression.FunctionCall(
-              new QualifiedName("pg_catalog", "count", call.position()),
-              call.arguments(),
-              false,
-              false,
-              List.of(),
-              false,
-              call.filter(),
-              call.over());
-      default -> null;
-    };
+  /** For an operation whose operands have been bound. */
+  private Derivation ofInputs(Expression operation) {
+    return operandsOf(operation).stream()
+        .map(operand -> bound.getOrDefault(operand, Derivation.DEFAULT))
+        .reduce(Derivation::meet)
+        .orElse(Derivation.DEFAULT);
   }
 
-  private static Expr failingIfSeveral(Expr count, Expr value) {
-    Expr several =
-        new Expr.Compare(Expr.Comparison.GREATER, count, new Expr.Constant(1L, count.type()));
-    Expr trueOrNull = new Expr.Or(List.of(several, Coercions.nullOf(SqlType.BOOL)));
-    return new Expr.Case(
-        List.of(new Expr.When(failing(trueOrNull), Coercions.nullOf(value.type()))),
-        value,
-        value.type());
+  /**
+   * The function to call in place of one that picks the greatest or least of its values. Without a
+   * collation that works as long as there is only one.
+   */
+  String picking(String function, Expression written) {
+    return allDefault() || ofInputs(written).isKnown()
+        ? function
+        : switch (function) {
+          case "greatest", "least" -> "pg_only_value";
+          case "max", "min" -> "pg_only_row";
+          default -> function;
+        };
   }
 
   /** A value that is compared under this collation. Without one, it fails for each row. */
@@ -260,6 +261,8 @@ public final class Collations {
           Stream.concat(Stream.of(in.value()), in.candidates().stream()).toList();
       case Expression.QuantifiedArray test -> List.of(test.value(), test.array());
       case Expression.SpecialForm form -> form.arguments();
+      case Expression.FunctionCall call when call.withinGroup() ->
+          call.order().stream().map(Query.Ordering::value).toList();
       case Expression.FunctionCall call -> call.arguments();
       default -> List.of();
     };
@@ -270,8 +273,7 @@ public final class Collations {
       case Expression.Infix infix ->
           ComparisonBinder.comparison(infix.operator()) != null
               || MATCHING.contains(infix.operator());
-      case Expression.SpecialForm form ->
-          form.form() != Expression.Form.COALESCE && form.form() != Expression.Form.GROUPING;
+      case Expression.SpecialForm form -> form.form() == Expression.Form.NULLIF;
       case Expression.FunctionCall call ->
           COMPARING.contains(call.name().name()) || call.name().name().startsWith("regexp_");
       default -> true;

@@ -1,6 +1,7 @@
 package turntable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -247,19 +248,21 @@ final class CommonTables {
         binding.copies(seed.output()));
   }
 
-  /** The default is let off, as it is what the catalogs' texts have in place of PostgreSQL's C. */
   private static void requireOneCollation(
       Table table, int column, Plan seed, Plan step, Collations collations) {
     Derivation first = collations.of(seed.output().get(column));
     Derivation overall = first.meet(collations.of(step.output().get(column)));
-    if (first.name() != null && !first.name().equals(overall.name())) {
+    if (!first.outside().equals(overall.outside())) {
       ClientText.reject(
           table.written,
           () ->
               new SqlException(
                       SqlState.COLLATION_MISMATCH,
                       "recursive query \"%s\" column %d has collation \"%s\" in non-recursive term but another overall"
-                          .formatted(table.written.name(), column + 1, first.name()))
+                          .formatted(
+                              table.written.name(),
+                              column + 1,
+                              requireNonNullElse(first.name(), "default")))
                   .with(
                       'H',
                       "Use the COLLATE clause to set the collation of the non-recursive term."));

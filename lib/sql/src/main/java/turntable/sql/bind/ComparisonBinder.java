@@ -431,20 +431,31 @@ final class ComparisonBinder {
     } catch (SqlException _) {
       return null;
     }
-    if (common.array()) {
-      // There is no array of arrays, so PostgreSQL needs an operator for each pair of types.
-      try {
-        candidates.forEach(
-            each -> meetingType(scope.binding(), Comparison.EQUAL, value.type(), each.type()));
-      } catch (SqlException missing) {
-        scope.binding().rejectIfSent(() -> missing);
-      }
+    // Only an array without a type of its own can meet them at several types.
+    if (common.array()
+        && meetsEach(value, candidates, scope.binding())
+        && Coercions.isUntyped(value)) {
+      return null;
     }
     return inList(
         scope.binding(),
         value,
         Exprs.map(candidates, candidate -> converted(scope.binding(), candidate, common)),
         common);
+  }
+
+  /**
+   * There is no array of arrays, so PostgreSQL compares an array with each candidate in turn. A
+   * stored definition in which that fails keeps its common type.
+   */
+  private static boolean meetsEach(Expr array, List<Expr> candidates, Binding binding) {
+    try {
+      candidates.forEach(each -> compare(binding, Comparison.EQUAL, array, each));
+      return true;
+    } catch (SqlException error) {
+      binding.rejectIfSent(() -> error);
+      return false;
+    }
   }
 
   private static Expr inList(

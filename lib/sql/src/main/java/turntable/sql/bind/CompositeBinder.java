@@ -342,8 +342,12 @@ final class CompositeBinder {
               column.name(),
               row instanceof Expr.Call constructor && Functions.isRow(constructor.function())
                   ? constructor.arguments().get(index)
-                  : binding.call(
-                      Functions.field(column.type()), List.of(row, Coercions.int4(index)))));
+                  : binding
+                      .collations()
+                      .with(
+                          binding.call(
+                              Functions.field(column.type()), List.of(row, Coercions.int4(index))),
+                          binding.collations().of(column).outside())));
     }
     return fields;
   }

@@ -137,9 +137,9 @@ final class ConditionalBinder {
       case GREATEST, LEAST -> {
         List<Expr> operands =
             branches(scope.binding(), scope.bind(form.arguments()), form.form().name());
-        Expr extreme =
-            CallBinder.scalar(
-                scope.binding(), form.form().name().toLowerCase(Locale.ROOT), operands);
+        String name =
+            scope.binding().collations().picking(form.form().name().toLowerCase(Locale.ROOT), form);
+        Expr extreme = CallBinder.scalar(scope.binding(), name, operands);
         yield Coercions.exact(scope.binding(), extreme, operands.getFirst().type());
       }
       case NULLIF -> nullIf(form, scope);

@@ -175,6 +175,12 @@ final class ConflictBinder {
     if (clause.columns().isEmpty() && clause.expressions().isEmpty()) {
       return null;
     }
+    for (Modification.ColumnTarget column : clause.columns()) {
+      List<String> key = List.of(column.name());
+      if (VariableUses.isVariable(key, () -> target.hasColumn(column.name()), target.binding())) {
+        throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, NO_ARBITER);
+      }
+    }
     Set<Integer> ids =
         clause.columns().stream()
             .map(column -> target.columns().get(target.indexOf(column)).id())

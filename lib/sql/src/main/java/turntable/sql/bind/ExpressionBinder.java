@@ -75,7 +75,7 @@ final class ExpressionBinder {
       return scope
           .binding()
           .collations()
-          .note(expression, value, scope.binding().slots()::inOlderView, scope);
+          .note(expression, value, scope.binding().slots()::inOlderView);
     } catch (SqlException e) {
       throw e.at(expression.position());
     } finally {

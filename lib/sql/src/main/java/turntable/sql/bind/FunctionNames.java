@@ -32,6 +32,8 @@ public final class FunctionNames {
           "pg_json_to_recordset",
           "pg_jsonb_to_record",
           "pg_jsonb_to_recordset",
+          "pg_only_row",
+          "pg_only_value",
           "pg_percentile",
           "pg_set_element",
           "pg_set_member",

@@ -146,11 +146,13 @@ final class Groups {
         item >= 0
             ? list.key(item, false)
             : Coercions.comparable(scope.binding(), scope.in(Clause.GROUP_BY).bind(written), false);
-    if (scope.block().hasAggregate(value)) {
+    List<Expr> inputs = new ArrayList<>(List.of(value));
+    SetFunctions.readBy(inputs, scope.block()).forEach(call -> inputs.addAll(call.arguments()));
+    if (inputs.stream().anyMatch(scope.block()::hasAggregate)) {
       throw Clause.GROUP_BY.forbids(
           "aggregate functions", SqlState.GROUPING_ERROR, written.position());
     }
-    if (scope.block().hasWindow(value)) {
+    if (inputs.stream().anyMatch(scope.block()::hasWindow)) {
       throw Clause.GROUP_BY.forbids(
           "window functions", SqlState.WINDOWING_ERROR, written.position());
     }

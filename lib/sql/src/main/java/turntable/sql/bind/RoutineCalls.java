@@ -242,7 +242,10 @@ final class RoutineCalls {
         outputs.isEmpty() || outputs.getFirst().name().isEmpty()
             ? label
             : outputs.getFirst().name();
-    return SetFunctions.scan(call.rows(column), List.of(apply(call, arguments, binding)), binding);
+    Plan.FunctionScan scan =
+        SetFunctions.scan(call.rows(column), List.of(apply(call, arguments, binding)), binding);
+    binding.collations().declareResults(scan.output(), arguments);
+    return scan;
   }
 
   private static Expr apply(RoutineCall call, List<Expr> arguments, Binding binding) {

@@ -201,6 +201,7 @@ final class SetFunctions {
             .mapToObj(
                 i -> binding.column(function.columnNames().get(i), function.columnTypes().get(i)))
             .toList();
+    binding.collations().declareResults(output, arguments);
     return new Plan.FunctionScan(
         function, Coercions.arguments(binding, arguments, function.parameters()), false, output);
   }

@@ -89,8 +89,10 @@ final class SubqueryBinder {
     }
     Expr array =
         noted(scalar(collect(plan, scope.binding())), List.of("ARRAY", query), before, scope);
-    return new Expr.Coalesce(
-        List.of(array, new Expr.Constant(List.of(), array.type())), array.type());
+    Collations collations = scope.binding().collations();
+    return collations.with(
+        new Expr.Coalesce(List.of(array, new Expr.Constant(List.of(), array.type())), array.type()),
+        collations.of(plan.output().getFirst()).outside());
   }
 
   /** Aggregates a query's column into an array, stating the query's order in the aggregate. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -231,17 +232,25 @@ public final class VariableUses {
   }
 
   static Expr columnOrVariable(Expression.ColumnName name, Scope scope) {
-    VariableUses found = areSought() && !scope.binding().slots().inView() ? CURRENT.get() : null;
-    if (found == null
-        || (found.variables.conflict() == Variables.Conflict.USE_COLUMN && scope.has(name))
-        || found.find(name.parts()) == null
-        || (found.variables.conflict() != Variables.Conflict.USE_VARIABLE
-            && scope.has(name)
-            && !found.beatsColumn(name.parts()))) {
+    if (!isVariable(name.parts(), () -> scope.has(name), scope.binding())) {
       return scope.column(name);
     }
-    found.uses.put(name.position(), name.parts());
-    return found.value(name.parts(), scope.binding());
+    CURRENT.get().uses.put(name.position(), name.parts());
+    return CURRENT.get().value(name.parts(), scope.binding());
+  }
+
+  /** Throws if the name is both a variable's and a column's, and the routine prefers neither. */
+  static boolean isVariable(List<String> name, BooleanSupplier isColumn, Binding binding) {
+    if (!areSought() || binding.slots().inView()) {
+      return false;
+    }
+    VariableUses found = CURRENT.get();
+    Variables.Conflict rule = found.variables.conflict();
+    return !(rule == Variables.Conflict.USE_COLUMN && isColumn.getAsBoolean())
+        && found.find(name) != null
+        && (rule == Variables.Conflict.USE_VARIABLE
+            || !isColumn.getAsBoolean()
+            || found.beatsColumn(name));
   }
 
   /** The rows of the transition table that a name means, if it means one. */

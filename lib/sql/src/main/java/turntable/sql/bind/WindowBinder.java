@@ -102,7 +102,7 @@ final class WindowBinder {
           "OVER is not supported for ordered-set aggregate " + name);
     }
     List<Expr> arguments = scope.bind(call.arguments());
-    AggregateFunction function = AggregateBinder.plain(name, call, arguments);
+    AggregateFunction function = AggregateBinder.plain(name, call, arguments, scope.binding());
     return add(
         new Resolved(
             Kind.AGGREGATE,

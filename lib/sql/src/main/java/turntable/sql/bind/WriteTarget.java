@@ -261,6 +261,10 @@ final class WriteTarget {
     return table.columns();
   }
 
+  boolean hasColumn(String name) {
+    return places.containsKey(name);
+  }
+
   Binding binding() {
     return binding;
   }

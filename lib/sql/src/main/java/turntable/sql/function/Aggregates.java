@@ -111,6 +111,14 @@ final class Aggregates {
       r.aggregate(
           "max(T): T".replace("T", type), Intrinsic.MAX, types -> extreme(types.getFirst(), 1));
     }
+    for (String type : List.of("text", "bpchar", "anyarray")) {
+      r.aggregate(
+          "pg_only_row(T): T".replace("T", type),
+          _ ->
+              new Fold((_, _) -> {
+                throw Errors.noCollation();
+              }));
+    }
     for (String type : List.of("int2", "int4", "int8", "numeric")) {
       boolean small = type.equals("int2") || type.equals("int4");
       r.aggregate(

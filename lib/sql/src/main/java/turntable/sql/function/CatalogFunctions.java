@@ -79,7 +79,21 @@ final class CatalogFunctions {
                     .iterator()));
     r.put(
         "pg_get_keywords(): text",
-        new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.all().iterator()));
+        new Registry.Table(
+            List.of("word", "catcode", "barelabel", "catdesc", "baredesc"),
+            List.of(SqlType.of(TypeKind.CHAR), SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
+            true,
+            _ -> Keywords.all().stream().map(CatalogFunctions::rowOf).iterator()));
+  }
+
+  private static Object[] rowOf(Keywords.Keyword keyword) {
+    return new Object[] {
+      keyword.word(),
+      String.valueOf(keyword.category()),
+      keyword.bareLabel(),
+      keyword.description(),
+      keyword.bareLabel() ? "can be bare label" : "requires AS"
+    };
   }
 
   /** A fact of a row of pg_attribute, or of its row of pg_type if that is a domain. */

@@ -7,6 +7,13 @@ import turntable.sql.SqlState;
 final class Errors {
   private Errors() {}
 
+  static SqlException noCollation() {
+    return new SqlException(
+            SqlState.INDETERMINATE_COLLATION,
+            "could not determine which collation to use for string comparison")
+        .with('H', "Use the COLLATE clause to set the collation explicitly.");
+  }
+
   static SqlException divisionByZero() {
     return new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
   }

@@ -10,8 +10,6 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.type.Types;
 
@@ -25,13 +23,11 @@ final class GeneralFunctions {
     r.add(
         "pg_without_collation(anyelement): anyelement",
         _ -> {
-          throw new SqlException(
-                  SqlState.INDETERMINATE_COLLATION,
-                  "could not determine which collation to use for string comparison")
-              .with('H', "Use the COLLATE clause to set the collation explicitly.");
+          throw Errors.noCollation();
         });
     PutOffError.register(r);
     r.nullAware("greatest(anycompatible...): anycompatible", a -> extreme(a, 1));
+    r.nullAware("pg_only_value(anycompatible...): anycompatible", GeneralFunctions::onlyValue);
     r.nullAware("least(anycompatible...): anycompatible", a -> extreme(a, -1));
     r.nullAware(
         "num_nulls(any...): int4", a -> IntStream.range(0, a.count()).filter(a::isNull).count());
@@ -69,6 +65,13 @@ final class GeneralFunctions {
       }
     }
     return best;
+  }
+
+  private static @Nullable Object onlyValue(Arguments a) {
+    if (IntStream.range(0, a.count()).filter(i -> !a.isNull(i)).count() > 1) {
+      throw Errors.noCollation();
+    }
+    return extreme(a, 1);
   }
 
   private static String sleep(Arguments a, double seconds) {

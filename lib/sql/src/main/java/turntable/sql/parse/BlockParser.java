@@ -10,6 +10,7 @@ import turntable.sql.Conditions;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.BodyTokens.Known;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Procedural.Line;
 import turntable.sql.syntax.Procedural.Sql;
@@ -64,7 +65,11 @@ public final class BlockParser {
     if (!in.at(Token.Kind.END)) {
       throw in.unexpected();
     }
-    return new Procedural.Body(block, conflict);
+    return new Procedural.Body(
+        block,
+        conflict,
+        Nodes.all(Procedural.Diagnostic.class, block)
+            .anyMatch(wanted -> wanted.item().equals("row_count")));
   }
 
   private @Nullable String label() {

@@ -1,11 +1,15 @@
 package turntable.sql.parse;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The places in which PostgreSQL 15's keywords cannot serve as names. */
 public final class Keywords {
+  /** A word, with the letter and the description of its category. */
+  public record Keyword(String word, char category, String description, boolean bareLabel) {}
+
   private static final Set<String> RESERVED =
       words(
           """
@@ -84,11 +88,20 @@ public final class Keywords {
   }
 
   /** In order. */
-  public static List<String> all() {
-    return Stream.of(RESERVED, FUNCTION_OR_TYPE_ONLY, COLUMN_ONLY, UNRESERVED)
-        .flatMap(Set::stream)
-        .sorted()
+  public static List<Keyword> all() {
+    return Stream.of(
+            described(RESERVED, 'R', "reserved"),
+            described(FUNCTION_OR_TYPE_ONLY, 'T', "reserved (can be function or type name)"),
+            described(COLUMN_ONLY, 'C', "unreserved (cannot be function or type name)"),
+            described(UNRESERVED, 'U', "unreserved"))
+        .flatMap(each -> each)
+        .sorted(Comparator.comparing(Keyword::word))
         .toList();
+  }
+
+  private static Stream<Keyword> described(Set<String> words, char category, String description) {
+    return words.stream()
+        .map(word -> new Keyword(word, category, description, canBeBareLabel(word)));
   }
 
   static boolean isReserved(String word) {

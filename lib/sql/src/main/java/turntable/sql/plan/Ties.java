@@ -18,6 +18,7 @@ public record Ties(Uniqueness uniqueness) {
           "avg",
           "min",
           "max",
+          "pg_only_row",
           "bool_and",
           "bool_or",
           "every",

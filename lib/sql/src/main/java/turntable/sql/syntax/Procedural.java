@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement of PL/pgSQL. The SQL in it stays text, since it is bound only when it is reached. */
 public sealed interface Procedural {
   /** A whole body. {@code conflict} is the word after {@code #variable_conflict}. */
-  record Body(Line block, String conflict) {}
+  record Body(Line block, String conflict, boolean readsRowCount) {}
 
   /** A statement, the number of its first line, and what an error's context calls it. */
   record Line(int number, String name, Procedural statement) {}

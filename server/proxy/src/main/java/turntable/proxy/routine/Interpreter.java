@@ -48,7 +48,6 @@ final class Interpreter {
   private final Variable found;
   private final boolean mayCommit;
   private int guardedBlocks;
-  private long rowCount;
   private @Nullable Line current;
   private @Nullable SqlException handled;
 
@@ -186,7 +185,7 @@ final class Interpreter {
   }
 
   private void count(long rows) {
-    rowCount = rows;
+    sql.rowCount = rows;
     found.value = rows > 0;
   }
 
@@ -253,7 +252,7 @@ final class Interpreter {
 
   private Value diagnostic(String item) {
     return switch (item) {
-      case "row_count" -> new Value(rowCount, SqlType.INT8);
+      case "row_count" -> new Value(sql.rowCount, SqlType.INT8);
       case "pg_context" ->
           Value.of(
               routines.interpreters.stream()
@@ -344,7 +343,7 @@ final class Interpreter {
             .with('H', "If you want to discard the results of a SELECT, use PERFORM instead.");
       }
     }
-    rowCount = rows.count();
+    sql.rowCount = rows.count();
     if (into) {
       assignFirst(run, rows, single);
     }

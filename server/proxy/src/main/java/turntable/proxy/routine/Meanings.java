@@ -21,7 +21,9 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
+import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
 
 /**
@@ -109,6 +111,32 @@ record Meanings(Session session, Planning planning, RoutineCode code, Variables 
     return tree instanceof Statement.CallProcedure call && !"turntable".equals(call.name().schema())
         ? RoutineForms.procedureCall(call.text())
         : text;
+  }
+
+  /**
+   * Whether PostgreSQL would run an expression as a query, which sets ROW_COUNT, and the body can
+   * tell.
+   */
+  boolean countsRows(Statement expression, @Nullable CachedPlan plan) {
+    Procedural.Body body = code.body();
+    return body != null
+        && body.readsRowCount()
+        && (plan == null
+            || onlyValue(plan) == null
+            || !isBareSelect(expression)
+            || Nodes.all(Query.class, expression).count() > 1);
+  }
+
+  /** Whether it has only a select list. */
+  static boolean isBareSelect(Statement tree) {
+    return tree instanceof Query query
+        && query.body() instanceof Query.Select select
+        && query.equals(Query.of(select))
+        && !select.distinct()
+        && select.from().isEmpty()
+        && select.where() == null
+        && select.groupBy().isEmpty()
+        && select.having() == null;
   }
 
   /** The one value of a query that has nothing else; or null. */

@@ -64,6 +64,9 @@ final class SqlRunner {
   /** Null in a volatile routine, each of whose statements has its own. */
   private final @Nullable CallerSnapshot snapshot;
 
+  /** What GET DIAGNOSTICS gives. */
+  long rowCount;
+
   SqlRunner(
       RoutineRunner routines, RoutineCode code, Frame frame, @Nullable CallerSnapshot snapshot) {
     this.routines = routines;
@@ -178,6 +181,9 @@ final class SqlRunner {
     CachedPlan plan = query.plan();
     Expr simple = plan == null ? null : Meanings.onlyValue(plan);
     if (plan != null && simple != null) {
+      if (meanings.countsRows(query.tree(), plan)) {
+        rowCount = 1;
+      }
       return new Value(
           here(
               plan,
@@ -187,6 +193,7 @@ final class SqlRunner {
           simple.type());
     }
     NestedRows rows = run(query, 2);
+    rowCount = rows.count();
     RowShape shape = rows.shape();
     if (shape == null || shape.size() != 1) {
       throw new SqlException(

@@ -26,6 +26,8 @@ import turntable.sql.SqlException;
 import turntable.sql.function.Casts;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Modification;
@@ -205,9 +207,13 @@ public final class Unfolding {
       require(isScalar());
       var _ = add(value, results, Flow.Use.VALUE);
     }
-    Variable yes = unnamed(SqlType.BOOL);
-    yes.value = true;
-    copy(List.of(yes), List.of(hasRow));
+    set(hasRow, true);
+  }
+
+  private void set(Variable target, Object value) {
+    Variable constant = unnamed(target.declared);
+    constant.value = value;
+    copy(List.of(constant), List.of(target));
   }
 
   private void returnQuery(Procedural.Source source) {
@@ -267,6 +273,7 @@ public final class Unfolding {
       steps.noteNamedType();
     }
     if (initial != null) {
+      countRowOf(initial);
       var _ = add(planOf(initial), inputs, List.of(variable), Flow.Use.VALUE);
     }
   }
@@ -375,7 +382,21 @@ public final class Unfolding {
 
   private List<IntConsumer> add(Procedural.Sql sql, List<Variable> into, Flow.Use use) {
     Meaning meaning = meanings.of(sql);
+    if (use != Flow.Use.STATEMENT) {
+      countRowOf(meaning);
+    }
     return add(planOf(meaning), inputsOf(meaning), into, use);
+  }
+
+  /** A step that computes a value counts no rows, so it must be sure to have one. */
+  private void countRowOf(Meaning expression) {
+    if (meanings.countsRows(expression.tree(), expression.plan())) {
+      require(
+          Meanings.isBareSelect(expression.tree())
+              && planOf(expression).bound().program()
+                  instanceof Program.Read<Plan>(Plan.Project(Plan.Values _, _)));
+      set(steps.rowCount(), 1L);
+    }
   }
 
   private List<IntConsumer> add(

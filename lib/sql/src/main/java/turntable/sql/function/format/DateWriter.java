@@ -100,24 +100,24 @@ public record DateWriter(
       case "SS" -> digits(item, time / SECOND % 60, 2);
       case "SSSS", "SSSSS" -> digits(item, time / SECOND, 1);
       case "MM" -> digits(item, month, 2);
-      case "DD" -> digits(item, day, day < 0 ? 1 : 2);
-      case "DDD" -> digits(item, dayOfYear(), 3);
-      case "IDDD" -> digits(item, iso.dayOfWeekYear(), 3);
+      case "DD" -> within(item, day, 2);
+      case "DDD" -> within(item, dayOfYear(), 3);
+      case "IDDD" -> within(item, iso.dayOfWeekYear(), 3);
       case "D" -> digits(item, weekday() + 1L, 1);
       case "ID" -> digits(item, calendar().getDayOfWeek().getValue(), 1);
-      case "W" -> digits(item, (day - 1L) / 7 + 1, 1);
-      case "WW" -> digits(item, (dayOfYear() - 1) / 7 + 1, 2);
-      case "IW" -> digits(item, iso.week(), 2);
+      case "W" -> digits(item, (day - 1) / 7 + 1, 1);
+      case "WW" -> within(item, (dayOfYear() - 1) / 7 + 1, 2);
+      case "IW" -> within(item, iso.week(), 2);
       case "Q" -> month == 0 ? "" : digits(item, (month - 1L) / 3 + 1, 1);
       case "CC" ->
           digits(item, date == null ? year / 100 : Math.ceilDiv(year, 100) - (year > 0 ? 0 : 1), 2);
       case "J" -> digits(item, iso.julianDay(), 1);
-      case "Y,YYY" -> shown(year) / 1000 + "," + padded(shown(year) % 1000, 3);
+      case "Y,YYY" -> shown(year) / 1000 + "," + within(shown(year) % 1000, 3);
       case "YYYY", "YYY", "YY", "Y" -> yearDigits(item, year);
       case "IYYY", "IYY", "IY", "I" -> yearDigits(item, iso.weekYear());
       default -> {
         int places = fractionDigits(keyword);
-        yield padded(time % SECOND / Math.powExact(10L, 6 - places), places);
+        yield within(time % SECOND / Math.powExact(10L, 6 - places), places);
       }
     };
   }
@@ -131,8 +131,7 @@ public record DateWriter(
     int width = item.keyword().length();
     int kept = width == 4 ? shown(value) : shown(value) % Math.powExact(10, width);
     // Room for a sign is made by the calendar year's, though a week's year may have another.
-    return digits(
-        item, kept, width == 1 ? 1 : width + (shown(year) < 0 ? 1 : 0) - (kept < 0 ? 1 : 0));
+    return within(item, kept, width == 1 ? 1 : width + (shown(year) < 0 ? 1 : 0));
   }
 
   private int shown(int value) {
@@ -176,8 +175,9 @@ public record DateWriter(
     return calendar().getDayOfWeek().getValue() % 7;
   }
 
-  private long dayOfYear() {
-    return date == null ? (year * 12L + month) * 30 + day : date.getDayOfYear();
+  /** That of a very long interval wraps round, as in PostgreSQL. */
+  private int dayOfYear() {
+    return date == null ? (year * 12 + month) * 30 + day : date.getDayOfYear();
   }
 
   private static String name(Item item, String word, int width) {
@@ -187,6 +187,15 @@ public record DateWriter(
 
   private static String digits(Item item, long value, int width) {
     return padded(value, item.fill() ? 1 : width);
+  }
+
+  private static String within(Item item, long value, int width) {
+    return within(value, item.fill() ? 1 : width);
+  }
+
+  /** Here a sign takes one of the places, whereas in {@link #padded} it comes on top. */
+  private static String within(long value, int width) {
+    return padded(value, value < 0 ? width - 1 : width);
   }
 
   private static String padded(long value, int width) {

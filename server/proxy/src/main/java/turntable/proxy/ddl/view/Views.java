@@ -16,12 +16,14 @@ import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
 import turntable.sql.bind.Collations;
 import turntable.sql.bind.Resolver;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.CreateView;
@@ -191,11 +193,23 @@ public final class Views {
     boolean readsCatalog =
         query.relations().stream()
             .anyMatch(read -> read.definition() instanceof Definition.SystemView);
-    if (was.hasSureCollations() && !readsCatalog && !after.equals(before)) {
+    if (was.hasSureCollations()
+        && !readsCatalog
+        && !after.equals(before)
+        && !after.equals(derivedNow(old))) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change collation of a view column");
     }
     editor.replace(old, old.rel().with(view));
+  }
+
+  /** An earlier release may have stored the default for a collation that it did not derive. */
+  private List<TableColumn> derivedNow(Item view) {
+    Relation stored = editor.entries().asRelation(view);
+    return withoutNamesOfRows(
+        columns(
+            Binder.bindView(stored, editor.workspace().names()),
+            stored.definition().columns().stream().map(TableColumn::name).toList()));
   }
 
   /** A column of rows keeps the name that their table had when the view was made. */
