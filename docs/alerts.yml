@@ -16,7 +16,12 @@ groups:
         expr: max by (health) (turntable_catalog_members{health!="up"}) > 0
         for: 2m
         annotations:
-          summary: "A member is {{ $labels.health }}. Restart no other until it is back."
+          summary: "A member is {{ $labels.health }}. A restart of another may stop the service for as long as it takes."
+      - alert: TurntableCatalogMemberOut
+        expr: max(turntable_catalog_members_out) > 0
+        for: 5m
+        annotations:
+          summary: A member has been taken out of the voters. Start it, or replace it. The catalog bears one fault less until then.
       - alert: TurntableDiskFilling
         expr: turntable_disk_free_bytes / turntable_disk_size_bytes < 0.15
         for: 5m

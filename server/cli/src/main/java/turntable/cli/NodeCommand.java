@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.HeapGrowth;
 import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.MemberStop;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.NodeLauncher;
 import turntable.cli.cluster.NodeProcess;
@@ -55,14 +56,19 @@ final class NodeCommand {
               paramLabel = "SECONDS",
               defaultValue = "120",
               description = "Kill it after this long; ${DEFAULT-VALUE} by default.")
-          int seconds)
+          int seconds,
+      @Option(
+              names = "--force",
+              description =
+                  "Stop a catalog member even if its start would not bring the cluster back.")
+          boolean force)
       throws IOException {
     LocalCluster cluster = where.cluster();
-    cluster.stop(
-        List.of(cluster.description().node(name)),
-        _ -> true,
-        Duration.ofSeconds(seconds),
-        System.out::println);
+    NodeDescription node = cluster.description().node(name);
+    if (!force) {
+      MemberStop.check(cluster, node, System.out::println);
+    }
+    cluster.stop(List.of(node), _ -> true, Duration.ofSeconds(seconds), System.out::println);
     return 0;
   }
 

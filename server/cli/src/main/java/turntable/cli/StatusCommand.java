@@ -23,6 +23,8 @@ import turntable.cli.cluster.ProcessNote;
 
 @Command(name = "status", description = "Show the nodes, and the state of the catalog.")
 final class StatusCommand implements Callable<Integer> {
+  private static final String OUT = "out of the voters";
+
   record NodeStatus(
       String name,
       String role,
@@ -33,6 +35,7 @@ final class StatusCommand implements Callable<Integer> {
       String address,
       @Nullable Boolean leader,
       @Nullable String health,
+      @Nullable Boolean voter,
       @Nullable Integer sqlPort,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Leaving> leaving) {}
 
@@ -82,6 +85,9 @@ final class StatusCommand implements Callable<Integer> {
                   ? node.address().equals(catalog.leader())
                   : null,
               health,
+              node.memberRole() == Member.Role.CATALOG && health != null
+                  ? !catalog.absences().isOut(node.address())
+                  : null,
               node.sqlPort() == 0 ? null : node.sqlPort(),
               runs.stream()
                   .filter(ProcessNote.Run::isOnItsWayOut)
@@ -115,6 +121,7 @@ final class StatusCommand implements Callable<Integer> {
                         + seat.address()
                         + ": "
                         + lowerCase(seat.health())
+                        + (catalog.absences().isOut(seat.address()) ? ", " + OUT : "")
                         + (seat.address().equals(catalog.leader()) ? ", leader" : "")));
       }
       System.out.println(
@@ -134,12 +141,14 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String detail(NodeStatus node) {
+    boolean out = Boolean.FALSE.equals(node.voter());
     return node.pid() == null
-        ? ""
+        ? (out ? OUT : "")
         : "pid "
             + node.pid()
             + (Boolean.TRUE.equals(node.leader()) ? ", leader" : "")
             + (node.health() == null || node.health().equals("up") ? "" : ", " + node.health())
+            + (out ? ", " + OUT : "")
             + (node.sqlPort() == null ? "" : ", SQL port " + node.sqlPort());
   }
 

@@ -247,7 +247,7 @@ public final class LocalCluster {
     }
     CatalogStatus catalog = catalogStatus();
     if (catalog.leader() == null) {
-      return allMembersRunHere;
+      return allMembersRunHere || catalog.awaited().stream().allMatch(node.address()::equals);
     }
     return node.memberRole() != Role.CATALOG || hasSeat(node, catalog);
   }

@@ -74,6 +74,10 @@ public final class Metrics {
         "health",
         Stream.of(CatalogStatus.Health.values())
             .collect(Collectors.toMap(Metrics::label, health -> status.with(health).size())));
+    page.value(
+        "catalog_members_out",
+        "Members that have been taken out of the voters.",
+        status.absences().out().size());
     page.value("catalog_term", "Rises with each election.", status.term());
     page.value("catalog_position", "The end of the log.", status.position());
     page.value("catalog_horizon", "The position that clean-up has reached.", status.horizon());

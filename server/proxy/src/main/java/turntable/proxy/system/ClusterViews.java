@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
@@ -43,8 +44,10 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   private record Committed(RelationInfo table, TableLog.Version version) {}
 
+  private record Seated(CatalogStatus catalog, CatalogStatus.Seat seat) {}
+
   /** Waits for the catalog's answer, as part of the statement. */
-  static ReadPoint await(Function<Deadline, CompletableFuture<ReadPoint>> question) {
+  static <T> T await(Function<Deadline, CompletableFuture<T>> question) {
     return RetryBudget.waitFor(deadline -> Overdue.await(question.apply(deadline)));
   }
 
@@ -108,6 +111,19 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
             .with("zone", Member::zone)
             .with("incarnation", Member::incarnation)
             .with("limping", member -> catalog.fleet().limps(member)));
+    add.accept(
+        "catalog_members",
+        new Contents<>(Contents.FEW, _ -> seats())
+            .with("host", s -> s.seat().address().host())
+            .with("port", s -> s.seat().address().port())
+            .with("health", s -> label(s.seat().health()))
+            .with("leader", s -> s.seat().address().equals(s.catalog().leader()))
+            .with("voter", s -> !s.catalog().absences().isOut(s.seat().address())));
+  }
+
+  private Stream<Seated> seats() {
+    CatalogStatus status = await(catalog::status);
+    return status.members().stream().map(seat -> new Seated(status, seat));
   }
 
   /** Of PostgreSQL's statistics, only the estimate of rows exists here. */

@@ -126,7 +126,7 @@ public interface Catalog {
   /** Asks each member, so it works without a leader. In one process there are none. */
   default CompletableFuture<CatalogStatus> status(Deadline deadline) {
     return CompletableFuture.completedFuture(
-        new CatalogStatus(null, 0, 0, 0, 0, 0, Map.of(), List.of()));
+        new CatalogStatus(null, 0, 0, 0, 0, 0, Map.of(), List.of(), Absences.NONE));
   }
 
   /** Starts this node's heartbeats, which carry its oldest open position, or Long.MAX_VALUE. */

@@ -2,6 +2,7 @@ package turntable.catalog.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Address;
 
@@ -18,12 +19,13 @@ public record CatalogStatus(
     int tables,
     long tailBytes,
     Map<Outcome.Reason, Long> rejections,
-    List<Seat> members) {
+    List<Seat> members,
+    Absences absences) {
   public record Seat(Address address, Health health, long lastLogIndex) {}
 
   public enum Health {
     UP,
-    /** Restarted, and not yet counted toward a majority. */
+    /** Restarted or taken out, and not yet counted toward a majority. */
     SUSPECT,
     /** Suspect, and it came back with an empty or damaged disk. */
     LOST_DISK,
@@ -32,7 +34,23 @@ public record CatalogStatus(
     DOWN
   }
 
+  /** Whether the catalog has a majority, and would have none without this member. */
+  public boolean dependsOn(Address member) {
+    List<Address> counting =
+        Stream.concat(with(Health.UP).stream(), with(Health.STUCK).stream())
+            .filter(each -> !absences.isOut(each))
+            .toList();
+    return counting.contains(member) && counting.size() == members.size() / 2 + 1;
+  }
+
   public List<Address> with(Health health) {
     return members.stream().filter(seat -> seat.health() == health).map(Seat::address).toList();
+  }
+
+  /**
+   * The members that are down, and that the catalog would wait for once it had lost its majority.
+   */
+  public List<Address> awaited() {
+    return with(Health.DOWN).stream().filter(member -> !absences.isExcused(member)).toList();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import turntable.catalog.api.Absences;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
@@ -106,6 +107,10 @@ public final class Administration {
 
   private static CatalogStatus summarize(List<Reply.Description> all, List<Address> known) {
     Reply.Description best = newest(all).orElse(null);
+    Absences absences =
+        best == null
+            ? Absences.NONE
+            : new Absences(best.standing().out(), best.standing().excused());
     List<CatalogStatus.Seat> seats =
         (best == null ? known : best.standing().members())
             .stream()
@@ -115,11 +120,12 @@ public final class Administration {
                         .filter(each -> each.address().equals(member))
                         .findFirst()
                         .map(each ->
-                            new CatalogStatus.Seat(member, healthOf(each), each.lastIndex()))
+                            new CatalogStatus.Seat(
+                                member, healthOf(each, absences), each.lastIndex()))
                         .orElse(new CatalogStatus.Seat(member, CatalogStatus.Health.DOWN, 0)))
                 .toList();
     if (best == null) {
-      return new CatalogStatus(null, 0, 0, 0, 0, 0, Map.of(), seats);
+      return new CatalogStatus(null, 0, 0, 0, 0, 0, Map.of(), seats, absences);
     }
     CatalogState.Totals totals = best.totals();
     return new CatalogStatus(
@@ -130,18 +136,22 @@ public final class Administration {
         totals.tables(),
         totals.tailBytes(),
         totals.rejections(),
-        seats);
+        seats,
+        absences);
   }
 
-  private static CatalogStatus.Health healthOf(Standing member) {
+  private static CatalogStatus.Health healthOf(Standing member, Absences absences) {
     if (member.objection() != null) {
       return CatalogStatus.Health.LOST_DISK;
     }
     if (member.trust() != Trust.TRUSTED) {
       return member.whole() ? CatalogStatus.Health.SUSPECT : CatalogStatus.Health.LOST_DISK;
     }
-    return member.syncNanos() > TimeLimits.SILENCE.toNanos()
-        ? CatalogStatus.Health.STUCK
+    if (member.syncNanos() > TimeLimits.SILENCE.toNanos()) {
+      return CatalogStatus.Health.STUCK;
+    }
+    return absences.isOut(member.address())
+        ? CatalogStatus.Health.SUSPECT
         : CatalogStatus.Health.UP;
   }
 

@@ -16,6 +16,8 @@ import turntable.net.Address;
  * @param origin null from a release that knows none
  * @param objection commits that a node has seen and the catalog lacks, so that it serves nobody
  * @param clockMillis its time of day, or 0 from a release that does not tell it
+ * @param out the members that its log has taken out of the voters
+ * @param excused those among them that a recovery would not wait for
  */
 public record Standing(
     Address address,
@@ -31,7 +33,9 @@ public record Standing(
     List<Address> members,
     @Nullable Origin origin,
     @Nullable Sighting objection,
-    long clockMillis) {
+    long clockMillis,
+    List<Address> out,
+    List<Address> excused) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,
@@ -40,6 +44,11 @@ public record Standing(
      */
     VOUCHED,
     TRUSTED
+  }
+
+  /** Whether it counts toward a majority, as far as it knows. */
+  public boolean counts() {
+    return trust == Trust.TRUSTED && !out.contains(address);
   }
 
   public boolean leads() {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Absences;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
@@ -31,6 +32,7 @@ final class Applier implements StateMachine, InternalCommitAware {
   private final LongConsumer rejoined;
   private volatile CatalogState state;
   private volatile Reigns reigns;
+  private Absences absences;
   private volatile int appliedTerm;
   private volatile @Nullable Reign reign;
 
@@ -47,6 +49,7 @@ final class Applier implements StateMachine, InternalCommitAware {
         stored == null
             ? Reigns.NONE
             : Reigns.in(stored.chunks(), stored.header().term(), stored.header().index());
+    absences = stored == null ? Absences.NONE : absencesIn(stored.chunks());
     this.limits = limits;
     this.thread = thread;
     this.snapshots = snapshots;
@@ -77,6 +80,27 @@ final class Applier implements StateMachine, InternalCommitAware {
     return reigns;
   }
 
+  /** Those of the applied entries. */
+  Absences absences() {
+    return absences;
+  }
+
+  private static Absences absencesIn(List<StateChunk> chunks) {
+    for (StateChunk chunk : chunks) {
+      if (chunk instanceof StateChunk.Absent absent) {
+        return absent.absences();
+      }
+    }
+    return Absences.NONE;
+  }
+
+  /** What a snapshot holds beside the state. */
+  List<StateChunk> ownChunks() {
+    return absences.equals(Absences.NONE)
+        ? List.of(reigns.toChunk())
+        : List.of(new StateChunk.Absent(absences), reigns.toChunk());
+  }
+
   Reigns reignsOfWholeLog() {
     return reigns.withRestOf(raft.get());
   }
@@ -105,6 +129,7 @@ final class Applier implements StateMachine, InternalCommitAware {
         }
         case Operation.NewTerm _ -> {}
         case Operation.Rejoin(long incarnation) -> rejoined.accept(incarnation);
+        case Operation.SetAbsences set -> absences = set.absences();
         case Operation.ChangeMembers _ ->
             throw new IllegalStateException("the library applies changes of members");
       }
@@ -140,6 +165,7 @@ final class Applier implements StateMachine, InternalCommitAware {
     thread.runOrThrow(() -> {
       List<StateChunk> ours = chunks.stream().map(StateChunk.class::cast).toList();
       state = new CatalogState(limits, ours);
+      absences = absencesIn(ours);
       reigns = Reigns.in(ours, LibraryModel.termAt(raft.get().log(), index), index);
     });
     snapshots.installed();

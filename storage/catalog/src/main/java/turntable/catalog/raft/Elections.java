@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Absences;
 import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
@@ -51,16 +52,12 @@ final class Elections {
 
   private static final int LAST_DATED_TERM = 2_000_000_000;
 
-  private static final Comparator<Standing> NEWEST_LOG =
-      Comparator.comparingInt(Standing::lastTerm)
-          .thenComparingLong(Standing::lastIndex)
-          .thenComparing(each -> each.address().toString());
-
   private final RaftNodeImpl node;
   private final RaftState state;
   private final TickClock clock;
   private final Suspicion suspicion;
   private final Witnesses witnesses;
+  private final LoggedAbsences absences;
   private final RandomGenerator random;
   private long ticks;
   private long nextAttemptTick;
@@ -72,13 +69,16 @@ final class Elections {
   private List<Address> absent = List.of();
   private long consentUntilTick;
   private int termAfterLoss;
+  private int termWithoutVoters;
 
   Elections(
       RaftNodeImpl node,
       TickClock clock,
       Suspicion suspicion,
       Witnesses witnesses,
+      LoggedAbsences absences,
       RandomGenerator random) {
+    this.absences = absences;
     this.node = node;
     this.state = node.state();
     this.clock = clock;
@@ -123,11 +123,20 @@ final class Elections {
 
   /** For the member that a resigning leader has named. An ordinary vote follows. */
   void standAtOnce() {
-    if (suspicion.trusted()
-        && state.role() == RaftRole.FOLLOWER
-        && state.isVotingMember(state.localEndpoint())) {
+    if (state.role() == RaftRole.FOLLOWER && mayStand()) {
       node.toCandidate(false);
     }
+  }
+
+  private boolean mayStand() {
+    return suspicion.trusted()
+        && state.isVotingMember(state.localEndpoint())
+        && !absences.now().isOut(Seat.addressOf(state.localEndpoint()));
+  }
+
+  /** Whether a forced recovery made this member leader, and only those that are out can help it. */
+  boolean leadsWithoutVoters() {
+    return state.role() == RaftRole.LEADER && state.term() == termWithoutVoters;
   }
 
   /** Stops leading, and lets the others try first. */
@@ -141,8 +150,7 @@ final class Elections {
     int place = self.members().indexOf(self.address());
     List<Standing> rivals =
         others.stream()
-            .filter(
-                other -> other.trust() == Trust.TRUSTED && !other.address().equals(self.leader()))
+            .filter(other -> other.counts() && !other.address().equals(self.leader()))
             .toList();
     return rivals.stream().filter(other -> self.members().indexOf(other.address()) < place).count()
         + (isOutrun(self, rivals) ? HEAD_START_TICKS : 0);
@@ -169,7 +177,7 @@ final class Elections {
     nextAttemptTick = ticks + Math.max(1, self.members().size() - 1) + random.nextInt(2);
     if (self.members().equals(List.of(self.address())) && suspicion.trusted()) {
       node.toSingletonLeader();
-    } else if (suspicion.trusted() && state.isVotingMember(state.localEndpoint())) {
+    } else if (mayStand()) {
       node.runPreVote();
     }
   }
@@ -195,7 +203,9 @@ final class Elections {
     int majority = Protocol.majorityOf(self.members().size());
     leaderlessTicks =
         present.stream().allMatch(each -> each.leader() == null) ? leaderlessTicks + 1 : 0;
-    if (present.stream().filter(each -> each.trust() != Trust.SUSPECT).count() >= majority
+    Absences away = absences.now();
+    List<Standing> voters = present.stream().filter(each -> !away.isOut(each.address())).toList();
+    if (voters.stream().filter(each -> each.trust() != Trust.SUSPECT).count() >= majority
         && leaderlessTicks < STALEMATE_TICKS) {
       consentUntilTick = 0;
       suspectTicks = 0;
@@ -205,8 +215,8 @@ final class Elections {
     List<Address> answering = present.stream().map(Standing::address).toList();
     List<Address> missing =
         self.members().stream()
-            .filter(
-                member -> !answering.contains(member) && !(consented && absent.contains(member)))
+            .filter(member -> !answering.contains(member) && !away.isExcused(member))
+            .filter(member -> !(consented && absent.contains(member)))
             .toList();
     // With a majority of disks lost, no remaining log need hold the last commits.
     boolean tooManyLost =
@@ -215,7 +225,7 @@ final class Elections {
       LOG.warn(
           tooManyLost
               ? "most catalog members lost their disks; only an explicit recovery can go on"
-              : "the catalog is waiting for all its members; missing: " + missing);
+              : "the catalog is waiting for all its voters; missing: " + missing);
     }
     if (!missing.isEmpty()
         || tooManyLost
@@ -225,16 +235,24 @@ final class Elections {
       suspectTicks = 0;
     } else if (++suspectTicks >= RECOVERY_TICKS
         && mayLead()
-        && Collections.max(present, NEWEST_LOG).equals(self)
+        && Collections.max(present, byNewestLog(away)).equals(self)
         && (consented || witnesses.allowRecovery(self))) {
       node.toFollower(Math.max(highestTerm(others), consented ? termAfterLoss : 0));
       if (self.members().equals(List.of(self.address()))) {
         node.toSingletonLeader();
       } else {
-        suspicion.openBallot(others);
+        suspicion.openBallot(others, consented ? List.of() : away.excused());
         node.toCandidate(false);
+        termWithoutVoters = consented && voters.size() < majority ? state.term() : 0;
       }
     }
+  }
+
+  private static Comparator<Standing> byNewestLog(Absences away) {
+    return Comparator.comparingInt(Standing::lastTerm)
+        .thenComparingLong(Standing::lastIndex)
+        .thenComparing(each -> !away.isOut(each.address()))
+        .thenComparing(each -> each.address().toString());
   }
 
   /** A member whose removal has not committed may hold the newest log. */

@@ -60,6 +60,11 @@ final class Feed {
     return heldIndex;
   }
 
+  /** Whether the follower answers, and holds the log through this index. */
+  boolean hasJustConfirmed(long index) {
+    return silentTicks <= 2 * HEARTBEAT_TICKS && heldIndex >= index;
+  }
+
   long silentTicks() {
     return silentTicks;
   }

@@ -33,6 +33,9 @@ final class Peers {
   private final Map<Address, Lag.Meter> lags = new HashMap<>();
   private final Set<Address> asked = new HashSet<>();
 
+  /** For each member that does not answer, whether it has been refusing ever since it last did. */
+  private final Map<Address, Boolean> refusing = new HashMap<>();
+
   /**
    * {@code gone} hears of each member at whose address nothing listens, and {@code answered} of
    * each answer and when it was asked for.
@@ -55,6 +58,11 @@ final class Peers {
   /** The standings of those of these members that answer. */
   List<Standing> of(List<Address> members) {
     return members.stream().map(standings::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Whether its process seems to be over, as opposed to frozen or cut off. */
+  boolean hasEnded(Address member) {
+    return refusing.getOrDefault(member, false);
   }
 
   Lag lagOf(Address member) {
@@ -92,9 +100,12 @@ final class Peers {
     asked.remove(member);
     if (failure == null) {
       standings.put(member, standing);
+      refusing.remove(member);
       answered.accept(standing, sentAt);
     } else {
       standings.remove(member);
+      boolean prompt = thread.scheduler().nanoTime() - sentAt < MAX_WAIT.toNanos();
+      refusing.merge(member, prompt && Protocol.isGone(failure), Boolean::logicalAnd);
       if (Protocol.isGone(failure)) {
         gone.accept(member);
       }

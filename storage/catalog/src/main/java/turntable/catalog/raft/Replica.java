@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Absences;
 import turntable.catalog.api.Sighting;
 import turntable.catalog.host.Disk;
 import turntable.catalog.protocol.Lag;
@@ -31,6 +32,7 @@ import turntable.catalog.protocol.Standing;
 import turntable.catalog.protocol.Standing.Trust;
 import turntable.catalog.raft.Message.Envelope;
 import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.StateChunk;
 import turntable.catalog.store.Identity;
 import turntable.catalog.store.Operation;
 import turntable.catalog.store.SegmentedLog;
@@ -61,6 +63,7 @@ public final class Replica {
   private final Snapshots snapshots;
   private final Applier applier;
   private final LogGuard guard;
+  private final LoggedAbsences absences;
   private final Suspicion suspicion;
   private final Kinship kinship;
   private final Witnesses witnesses;
@@ -70,6 +73,7 @@ public final class Replica {
   private final CommonClock time;
   private final Proposals proposals;
   private final Succession succession;
+  private final Attendance attendance;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
   private @Nullable Replication replication;
@@ -105,7 +109,7 @@ public final class Replica {
             percent,
             new SnapshotWriter(thread, log, disk),
             this::raftState,
-            this::reigns);
+            this::ownChunks);
     Snapshot snapshot = stored.snapshot();
     applier =
         new Applier(
@@ -141,18 +145,20 @@ public final class Replica {
     state = node.state();
     logEnd = state.log().lastLogOrSnapshotEntry();
     guard = new LogGuard(state, applier::reignsOfWholeLog);
+    absences = new LoggedAbsences(state, applier::absences);
     suspicion = new Suspicion(incarnation, state);
     boolean hasLog = logEnd.getIndex() > Kinship.FOUNDERS_INDEX;
     kinship =
         new Kinship(
             disk, suspicion, hasLog, identity.whole() && !hasLog && stored.vote().term() == 0);
     witnesses = new Witnesses(machine, thread, node, kinship, applier::reignsOfWholeLog);
-    elections = new Elections(node, clock, suspicion, witnesses, random);
+    elections = new Elections(node, clock, suspicion, witnesses, absences, random);
     resignation = new Resignation(thread.scheduler());
     time = new CommonClock(self, thread.scheduler());
     peers = new Peers(transport, thread, elections::gone, time::heard);
     proposals = new Proposals(node, thread, this::review, this::sighting, this::clockMillis);
     succession = new Succession(state, thread, peers, proposals, this::resign);
+    attendance = new Attendance(peers, tuning);
   }
 
   /** The time that a commit would get now. Any thread may ask. */
@@ -164,8 +170,8 @@ public final class Replica {
     return state;
   }
 
-  private Reigns reigns() {
-    return applier.reigns();
+  private List<StateChunk> ownChunks() {
+    return applier.ownChunks();
   }
 
   private void rejoined(long named) {
@@ -209,7 +215,7 @@ public final class Replica {
       RaftMessage append = LibraryModel.toLibrary(arrived.with(guard.admit(arrived)));
       store.deferringSyncs(() -> node.handle(append));
     } else if (!(arrived.message() instanceof Message.Answer answer)) {
-      for (Envelope envelope : suspicion.admit(arrived)) {
+      for (Envelope envelope : suspicion.admit(arrived, absences.now())) {
         node.handle(LibraryModel.toLibrary(envelope.with(guard.admit(envelope))));
       }
     } else if (arrived.term() > state.term()) {
@@ -228,7 +234,8 @@ public final class Replica {
       return;
     }
     if (replication == null || !replication.isCurrent()) {
-      replication = new Replication(node, (to, message) -> send(to, state.term(), message));
+      replication =
+          new Replication(node, absences, (to, message) -> send(to, state.term(), message));
     }
     Replication leading = replication;
     leading.spread();
@@ -289,6 +296,7 @@ public final class Replica {
 
   private void tick() throws IOException {
     logEnd = state.log().lastLogOrSnapshotEntry();
+    var _ = absences.now();
     List<Address> others = others();
     List<Standing> answering =
         kinship.among(peers.of(others), Protocol.majorityOf(members().size()));
@@ -312,10 +320,29 @@ public final class Replica {
     if (servingTerm().isPresent()) {
       answering.stream().filter(each -> each.trust() == Trust.SUSPECT).forEach(this::offerRejoin);
     }
+    takeAttendance(others);
     peers.ask(others);
     proposals.machineIs(thread.scheduler().machineLoad());
     review();
     thread.post(this::tick, TickClock.TICK);
+  }
+
+  private void takeAttendance(List<Address> others) {
+    if (replication == null || !replication.isCurrent()) {
+      attendance.rest(others);
+      return;
+    }
+    attendance.tick(others, replication, state.commitIndex());
+    // A step waits for an entry of this term, and for the last step, to be committed.
+    if (servingTerm().isPresent()
+        && absences.now().equals(applier.absences())
+        && state().edition().version() >= Absences.SINCE_VERSION) {
+      attendance.next(standing(), absences.now()).ifPresent(this::setAbsences);
+    }
+  }
+
+  private void setAbsences(Absences next) {
+    var _ = node.replicate(new Operation.SetAbsences(next));
   }
 
   /** An ordinary election follows, so nothing here bears on safety. */
@@ -352,6 +379,11 @@ public final class Replica {
 
   private void review() throws IOException {
     suspicion.review();
+    if (elections.leadsWithoutVoters()
+        && applier.appliedTerm() < state.term()
+        && !absences.now().equals(Absences.NONE)) {
+      setAbsences(Absences.NONE);
+    }
     thread.expectLongTasks(store.lastLargeIndex() > state.lastApplied());
     replicate();
     succession.review(replication);
@@ -360,7 +392,7 @@ public final class Replica {
       identity = new Identity(identity.members(), true);
       identity.write(disk);
     }
-    if (suspicion.trusted()) {
+    if (!ready.isDone() && suspicion.trusted() && !absences.now().isOut(self)) {
       ready.complete(Method.NOTHING);
     }
     if (state.leader() != null && announcedTerm != state.term()) {
@@ -377,7 +409,7 @@ public final class Replica {
     }
   }
 
-  /** Completes once this member is above suspicion. */
+  /** Completes once this member is above suspicion, and among the voters. */
   CompletableFuture<Method.Nothing> ready() {
     return ready;
   }
@@ -446,6 +478,7 @@ public final class Replica {
     RaftTerm term = node.getTerm();
     RaftEndpoint leader = term.getLeaderEndpoint();
     BaseLogEntry end = logEnd;
+    Absences away = absences.latest();
     return new Standing(
         self,
         incarnation,
@@ -460,7 +493,9 @@ public final class Replica {
         members(),
         kinship.origin(),
         witnesses.objection(),
-        thread.scheduler().wallClockMillis());
+        thread.scheduler().wallClockMillis(),
+        away.out(),
+        away.excused());
   }
 
   /** Read after the state, it covers all that this member has shown of that as leader. */
@@ -474,7 +509,7 @@ public final class Replica {
 
   /** Through which index the applied log has the entries of the leader that was seen. */
   public long endOf(Sighting seen) {
-    return reigns().endOf(seen);
+    return applier.reigns().endOf(seen);
   }
 
   /** Whether this member, as leader of the term, may work for a node that has seen this. */
@@ -515,6 +550,7 @@ public final class Replica {
               .toList();
       long healthy =
           after.stream()
+              .filter(member -> !absences.now().isOut(member))
               .map(member -> member.equals(self) ? standing() : peers.of(member))
               .filter(each -> each != null && each.trust() == Trust.TRUSTED)
               .count();
@@ -522,6 +558,9 @@ public final class Replica {
         reply.complete(new Reply.Unavailable());
       } else if (after.size() == members().size()) {
         reply.complete(new Reply.Done(null));
+      } else if (add && absences.now().isOut(subject)) {
+        // It was removed while it was out, which the log is about to forget.
+        reply.complete(new Reply.Unavailable());
       } else if (healthy < Protocol.majorityOf(after.size())
           && !(add && healthy == members().size())) {
         reply.complete(

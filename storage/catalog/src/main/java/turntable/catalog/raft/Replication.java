@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
+import turntable.catalog.api.Absences;
 import turntable.catalog.protocol.Protocol;
 import turntable.net.Address;
 
@@ -21,13 +22,15 @@ final class Replication {
   private final RaftNodeImpl node;
   private final RaftState state;
   private final LeaderState leader;
+  private final LoggedAbsences absences;
   private final BiConsumer<Address, Message> send;
   private final Map<Address, Feed> feeds = new LinkedHashMap<>();
   private long membersIndex = -1;
   private long seenIndex;
   private long syncedIndex;
 
-  Replication(RaftNodeImpl node, BiConsumer<Address, Message> send) {
+  Replication(RaftNodeImpl node, LoggedAbsences absences, BiConsumer<Address, Message> send) {
+    this.absences = absences;
     this.node = node;
     this.send = send;
     state = node.state();
@@ -76,6 +79,11 @@ final class Replication {
     return feed != null && feed.heldIndex() == last && state.commitIndex() == last;
   }
 
+  boolean hasJustConfirmed(Address follower, long index) {
+    Feed feed = feeds.get(follower);
+    return feed != null && feed.hasJustConfirmed(index);
+  }
+
   /** Whether the log has grown since this was last asked. */
   boolean takeGrowth() {
     long before = seenIndex;
@@ -103,16 +111,18 @@ final class Replication {
   boolean tick() {
     followGroup();
     feeds.values().forEach(Feed::tick);
-    return -reachedByMajority(feed -> -feed.silentTicks(), 0) < TickClock.SILENCE_TICKS;
+    return reachedByMajority(feed -> -feed.silentTicks(), 0) > -TickClock.SILENCE_TICKS;
   }
 
-  /** A leader that is removing itself does not count. */
+  /** A leader that is removing itself does not count, and nor does any member that is out. */
   private long reachedByMajority(ToLongFunction<Feed> measure, long own) {
     long[] values = new long[state.memberCount()];
-    Arrays.fill(values, own);
+    Absences now = absences.now();
+    Arrays.fill(values, now.isOut(Seat.addressOf(state.localEndpoint())) ? Long.MIN_VALUE : own);
     int next = 0;
-    for (Feed feed : feeds.values()) {
-      values[next++] = measure.applyAsLong(feed);
+    for (Map.Entry<Address, Feed> feed : feeds.entrySet()) {
+      values[next++] =
+          now.isOut(feed.getKey()) ? Long.MIN_VALUE : measure.applyAsLong(feed.getValue());
     }
     Arrays.sort(values);
     return values[values.length - Protocol.majorityOf(values.length)];

@@ -58,10 +58,7 @@ final class Resignation {
       Standing self, List<Standing> others, Lag queueing, boolean stalls) {
     Predicate<Predicate<Standing>> ofAMajority =
         quick ->
-            others.stream()
-                    .filter(other -> other.trust() == Standing.Trust.TRUSTED)
-                    .filter(quick)
-                    .count()
+            others.stream().filter(Standing::counts).filter(quick).count()
                 >= Protocol.majorityOf(self.members().size());
     if (self.syncNanos() >= SLOW_SYNC_NANOS
         && ofAMajority.test(other -> other.syncNanos() * SLOWER_BY < self.syncNanos())) {

@@ -2,9 +2,11 @@ package turntable.catalog.raft;
 
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.StateChunk;
 import turntable.catalog.state.StateCopy;
 import turntable.net.Method;
 
@@ -25,7 +27,7 @@ final class Snapshots {
   private final int libraryPeriod;
   private final SnapshotWriter writer;
   private final Supplier<RaftState> raft;
-  private final Supplier<Reigns> reigns;
+  private final Supplier<List<StateChunk>> ownChunks;
 
   /** This member's share of the tuning's sizes. */
   private final int percent;
@@ -41,8 +43,8 @@ final class Snapshots {
       int percent,
       SnapshotWriter writer,
       Supplier<RaftState> raft,
-      Supplier<Reigns> reigns) {
-    this.reigns = reigns;
+      Supplier<List<StateChunk>> ownChunks) {
+    this.ownChunks = ownChunks;
     this.tuning = tuning;
     this.libraryPeriod = libraryPeriod;
     this.writer = writer;
@@ -109,7 +111,7 @@ final class Snapshots {
     RaftLog log = raft.get().log();
     var members = raft.get().committedGroupMembers();
     StateCopy copy = state.copy();
-    copy.add(reigns.get().toChunk());
+    ownChunks.get().forEach(copy::add);
     OwnSnapshot snapshot =
         new OwnSnapshot(
             index,

@@ -66,7 +66,7 @@ final class Succession {
 
   private List<Address> heirs() {
     return peers.of(Seat.addressesOf(state.remoteMembers())).stream()
-        .filter(each -> each.trust() == Standing.Trust.TRUSTED)
+        .filter(Standing::counts)
         .map(Standing::address)
         .toList();
   }

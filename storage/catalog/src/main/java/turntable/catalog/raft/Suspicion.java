@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Absences;
 import turntable.catalog.protocol.Standing;
 import turntable.catalog.protocol.Standing.Trust;
 import turntable.catalog.raft.Message.*;
@@ -20,7 +21,7 @@ import turntable.net.Address;
  *   <li>it applies an entry that names its incarnation, which a majority must have committed
  *       without it;
  *   <li>it holds the first entry of a leader that <em>every</em> member elected after this one had
- *       started.
+ *       started, apart from those that are excused.
  * </ul>
  *
  * Either way it then holds an entry of its current term, so no other candidate in that term can get
@@ -61,18 +62,24 @@ final class Suspicion {
     }
   }
 
-  /** Makes the election for the next term one that all of {@code others} must grant. */
-  void openBallot(List<Standing> others) {
+  /**
+   * Makes the election for the next term one that all of {@code others} may take part in, and that
+   * all but the excused must grant.
+   */
+  void openBallot(List<Standing> others, List<Address> excused) {
     ballot =
         new Ballot(
             state.term() + 1,
             others.stream().map(Standing::incarnation).toList(),
-            others.stream().map(Standing::address).collect(Collectors.toSet()),
+            others.stream()
+                .map(Standing::address)
+                .filter(each -> !excused.contains(each))
+                .collect(Collectors.toSet()),
             new LinkedHashMap<>());
   }
 
   /** The messages that the library may see, now that this one has arrived. */
-  List<Envelope> admit(Envelope envelope) {
+  List<Envelope> admit(Envelope envelope, Absences absences) {
     if (envelope.message() instanceof Voted voted
         && ballot != null
         && ballot.term() == envelope.term()
@@ -87,7 +94,9 @@ final class Suspicion {
           // The roster shows that the election began after this member started.
           case Vote vote ->
               vote.roster().isEmpty() ? trusted() : vote.roster().contains(incarnation);
-          case PreVote _, PreVoted _, Voted _ -> trusted();
+          case PreVote _ -> trusted();
+          // A recovery that went on without the voter would not know of this term.
+          case PreVoted _, Voted _ -> trusted() && !absences.isOut(envelope.from());
           case Append _, Appended _, Refused _, Offer _, Want _, Message.Resigned _ -> true;
         };
     return admitted ? List.of(envelope) : List.of();

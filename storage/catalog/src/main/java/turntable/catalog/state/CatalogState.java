@@ -85,7 +85,7 @@ public final class CatalogState {
     horizon = header.horizon();
     for (StateChunk chunk : snapshot) {
       switch (chunk) {
-        case StateChunk.Header _ -> {}
+        case StateChunk.Header _, StateChunk.Absent _ -> {}
         case StateChunk.PastBounds bounds -> past.restore(bounds);
         case StateChunk.TickRun run -> past.restore(run);
         case StateChunk.FormerEntryRun run -> run.entries().forEach(past.restoring()::add);

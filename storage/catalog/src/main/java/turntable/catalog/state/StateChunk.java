@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import turntable.catalog.api.Absences;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Outcome;
@@ -78,6 +79,10 @@ public sealed interface StateChunk {
 
   @Since(Past.SINCE_VERSION)
   record FormerTableRun(List<Past.FormerTable> tables) implements StateChunk {}
+
+  /** Only in a member's own snapshots, while a member is out. It is no part of the state. */
+  @Since(Absences.SINCE_VERSION)
+  record Absent(Absences absences) implements StateChunk {}
 
   /** This, in pieces that are quick to send, unless one element alone is larger. */
   default List<StateChunk> cut() {

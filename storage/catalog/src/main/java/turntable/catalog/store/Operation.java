@@ -1,7 +1,9 @@
 package turntable.catalog.store;
 
 import java.util.List;
+import turntable.catalog.api.Absences;
 import turntable.net.Address;
+import turntable.net.codec.Since;
 
 /** What a log entry holds. */
 public sealed interface Operation {
@@ -19,6 +21,10 @@ public sealed interface Operation {
 
   /** The group after one member was added or removed. */
   record ChangeMembers(List<Address> members) implements Operation {}
+
+  /** Who is out of the voters from here on. */
+  @Since(Absences.SINCE_VERSION)
+  record SetAbsences(Absences absences) implements Operation {}
 
   /** Whether it could be a flip of thousands of tables, which takes milliseconds to apply. */
   default boolean isLarge() {

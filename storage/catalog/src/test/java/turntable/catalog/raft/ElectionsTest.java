@@ -54,6 +54,8 @@ class ElectionsTest {
         members,
         null,
         null,
-        0);
+        0,
+        List.of(),
+        List.of());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Absences;
 import turntable.net.Address;
 
 class SuspicionTest {
@@ -21,7 +22,7 @@ class SuspicionTest {
   @Test
   void aRecoveryThatBeganBeforeTheRestartGetsNoVote() {
     Suspicion suspicion = new Suspicion(INCARNATION, null);
-    assertThat(suspicion.admit(voteRequest(5L, 6L))).isEmpty();
-    assertThat(suspicion.admit(voteRequest(5L, INCARNATION))).hasSize(1);
+    assertThat(suspicion.admit(voteRequest(5L, 6L), Absences.NONE)).isEmpty();
+    assertThat(suspicion.admit(voteRequest(5L, INCARNATION), Absences.NONE)).hasSize(1);
   }
 }

@@ -2,6 +2,7 @@ package turntable.catalog.simulation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,7 @@ final class SimulatedMember {
   private SimulatedProcess process;
   private Replica replica;
   private boolean lostData;
+  private long deadUntil;
 
   SimulatedMember(
       Address address,
@@ -59,7 +61,7 @@ final class SimulatedMember {
   }
 
   void startIfDown() {
-    if (!process.isDead()) {
+    if (!process.isDead() || world.now() < deadUntil) {
       return;
     }
     SimulatedProcess started = new SimulatedProcess(world);
@@ -142,6 +144,12 @@ final class SimulatedMember {
   void replaceDisk(SimulatedDisk other) {
     process.kill();
     disk = other;
+  }
+
+  /** Nothing starts it meanwhile. */
+  void dieFor(Duration time) {
+    losePower();
+    deadUntil = world.now() + time.toNanos();
   }
 
   void losePower() {

@@ -2,6 +2,7 @@ package turntable.catalog.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.Commits;
+import turntable.catalog.api.Absences;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
@@ -44,9 +46,11 @@ final class Simulation {
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<SimulatedMember> members = new ArrayList<>();
   private final List<Address> seeds;
+  private final boolean withAbsences;
   private long ids;
 
-  private Simulation(long seed) {
+  private Simulation(long seed, boolean withAbsences) {
+    this.withAbsences = withAbsences;
     world = new World(seed);
     network = new SimulatedNetwork(world);
     seeds = addresses("member", world.oneIn(3) ? 5 : 3);
@@ -55,19 +59,40 @@ final class Simulation {
             LIMITS,
             world.anyOf(List.of(40, 100, 2000)),
             1 << 20,
-            world.anyOf(List.of(1000, 10_000)));
+            world.anyOf(List.of(1000, 10_000)),
+            withAbsences
+                ? Duration.ofMillis(world.anyOf(List.of(200, 600, 2000)))
+                : Tuning.DEFAULT.patience());
     addresses("member", seeds.size() + 1)
         .forEach(address ->
             members.add(new SimulatedMember(address, world, network, seeds, tuning, violations)));
   }
 
   static Report run(long seed) {
-    return new Simulation(seed).run();
+    return new Simulation(seed, false).run();
+  }
+
+  /**
+   * The same while members stay dead for seconds, and are soon taken out of the voters. In the end
+   * a minority dies for good, and then others restart.
+   */
+  static Report runWithAbsences(long seed) {
+    Simulation simulation = new Simulation(seed, true);
+    World world = simulation.world;
+    for (int i = world.random.nextInt(6); i > 0; i--) {
+      world.within(
+          STORM,
+          () ->
+              world
+                  .anyOf(simulation.members)
+                  .dieFor(Duration.ofMillis(world.random.nextInt(4000))));
+    }
+    return simulation.run();
   }
 
   /** The same on full machines, while leaders also keep making way. Half of them then stop. */
   static Report runWithHandOvers(long seed) {
-    Simulation simulation = new Simulation(seed);
+    Simulation simulation = new Simulation(seed, false);
     simulation.world.machineLoad = 1;
     for (int i = 0; i < 30; i++) {
       simulation.world.within(STORM, simulation::handOver);
@@ -115,6 +140,11 @@ final class Simulation {
     for (long table : History.TABLES) {
       var _ = client.commit(Commits.createTable(new CommitId(0, ++ids), table), deadline());
     }
+    if (withAbsences) {
+      // Some networks lose so much that this takes until the calm.
+      var _ = client.raiseVersion(Absences.SINCE_VERSION, new Deadline(3 * STORM.toNanos()));
+      world.within(STORM, this::countAbsences);
+    }
     world.runFor(Duration.ofMillis(700));
     workers.forEach(Worker::work);
     Faults faults = new Faults(world, network, members, clients, client.administration(), counts);
@@ -123,6 +153,11 @@ final class Simulation {
     faults.stop();
     workers.forEach(Worker::stop);
     settle(client);
+    if (withAbsences && violations.isEmpty()) {
+      // A change of members may still be on its way, and would change what a minority is.
+      world.runFor(Duration.ofSeconds(4));
+      restartBesideTheDead(client);
+    }
     history.heard.forEach(heard ->
         counts.merge(
             heard.outcome() instanceof Outcome.Rejected rejected
@@ -133,6 +168,39 @@ final class Simulation {
     counts.put("read points", (long) history.reads.size());
     counts.put("events", world.eventCount());
     return new Report(violations, counts);
+  }
+
+  private void countAbsences() {
+    for (SimulatedMember member : members) {
+      if (member.leads() && !member.replica().standing().excused().isEmpty()) {
+        counts.merge("a member was excused", 1L, Long::sum);
+      }
+    }
+  }
+
+  private void restartBesideTheDead(CatalogClient client) {
+    Replica leader =
+        members.stream().filter(SimulatedMember::leads).findFirst().orElseThrow().replica();
+    List<SimulatedMember> group = new ArrayList<>(members);
+    group.removeIf(member -> !leader.members().contains(member.address));
+    Collections.shuffle(group, world.random);
+    CompletableFuture<Long> before = client.reserve(1, 1, deadline());
+    for (int dead = (group.size() - 1) / 2; dead > 0; dead--) {
+      group.removeLast().dieFor(STORM.multipliedBy(2));
+      world.runFor(Duration.ofMillis(world.random.nextInt(1500)));
+    }
+    world.runFor(Duration.ofSeconds(3));
+    // An empty member looks for the group among the seeds, which lack the member that was added.
+    if (world.oneIn(2) && seeds.contains(group.getLast().address)) {
+      group.getFirst().loseData();
+    }
+    group.stream().filter(_ -> world.oneIn(2)).forEach(SimulatedMember::losePower);
+    group.forEach(SimulatedMember::startIfDown);
+    CompletableFuture<Long> after = client.reserve(1, 1, deadline());
+    world.runFor(Duration.ofSeconds(2));
+    if (after.getNow(-1L) <= before.getNow(Long.MAX_VALUE)) {
+      violations.add("no service beside the dead: " + members);
+    }
   }
 
   /** Once the faults stop, every member must rejoin without help and reach the same state. */
@@ -159,6 +227,7 @@ final class Simulation {
           .allMatch(each ->
               each != null
                   && each.term().trusted()
+                  && each.standing().out().isEmpty()
                   && each.state().position() == leader.state().position())) {
         if (group.stream().map(each -> contentsOf(each.state())).distinct().count() > 1) {
           violations.add("members differ: " + members);

@@ -118,6 +118,33 @@ class UnevenRestartsTest {
     }
   }
 
+  @Test
+  void aMemberStopsOnlyIfItsStartWouldBringTheClusterBack() throws Exception {
+    try (ProcessCluster cluster =
+            new ProcessCluster(root, "--blobs=1", "--engines-a=1", "--engines-b=0", "--proxies=1");
+        Client client = new Client(cluster.connect())) {
+      String voters =
+          "SELECT count(*) FROM turntable.catalog_members WHERE voter AND health = 'up'";
+      client.must("CREATE TABLE kept AS SELECT 7 AS id");
+      cluster.signal("STOP", "catalog-1");
+      Shell.Result refused = cluster.turntable("node", "stop", "catalog-2");
+      assertThat(refused.status()).isEqualTo(1);
+      assertThat(refused.output()).contains("until catalog-1 came back", "--force");
+      cluster.signal("CONT", "catalog-1");
+      assertThat(client.must(voters)).isEqualTo("3");
+
+      cluster.signal("KILL", "catalog-1");
+      assertThat(cluster.turntable("node", "stop", "catalog-2").checked())
+          .contains("serves nobody until catalog-2");
+      assertThat(cluster.turntable("node", "start", "catalog-2").checked()).contains("is up");
+      assertThat(client.must("SELECT id FROM kept")).isEqualTo("7");
+      assertThat(client.must(voters)).isEqualTo("2");
+      assertThat(cluster.node("catalog-1").get("voter").asBoolean(true)).isFalse();
+      cluster.turntable("node", "start", "catalog-1").checked();
+      assertThat(client.must(voters)).isEqualTo("3");
+    }
+  }
+
   private static ObjectNode described(String... size) {
     return ClusterDirectory.JSON.valueToTree(
         CommandLine.populateCommand(new LocalSize(), size).describe(FreePorts.block()));

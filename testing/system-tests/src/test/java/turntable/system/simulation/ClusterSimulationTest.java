@@ -332,6 +332,12 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aZonesRestartBesideDeadMembersNeedsNoPerson() throws Exception {
+    assertThat(simulate(DeadMembers.class, 0, 10))
+        .containsExactly("own disks: 2 in time", "a lost disk: 2 in time");
+  }
+
+  @Test
   void aRestartCountsOnlyOnMembersThatStoreEntries() throws Exception {
     assertThat(simulate(UnsoundMembers.class, 0, 2))
         .containsExactly(
