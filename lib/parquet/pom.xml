@@ -8,14 +8,14 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>parquet</artifactId>
-  <description>Reads other programs' Parquet files, for COPY</description>
+  <description>Decodes Parquet's pages, and reads other programs' files into vectors</description>
   <properties>
     <brotli.version>1.24.0</brotli.version>
   </properties>
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
-      <artifactId>sql</artifactId>
+      <artifactId>kernel</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

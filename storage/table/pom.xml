@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
-      <artifactId>kernel</artifactId>
+      <artifactId>parquet</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

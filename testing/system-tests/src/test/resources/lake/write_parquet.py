@@ -58,3 +58,15 @@ pq.write_table(table.slice(0, 0), f"{sys.argv[1]}/empty")
 ids = [*range(200_000), 5]
 large = pa.table({"id": ids, "note": [f"{i:0100}" for i in ids]})
 pq.write_table(large, f"{sys.argv[1]}/large", compression="none")
+first = table.slice(0, 100)
+records = first.to_struct_array().combine_chunks()
+pairs = pa.array(range(0, 101, 2), pa.int32())
+nested = {
+    "id": range(50),
+    "amounts": pa.ListArray.from_arrays(pairs, first["amount"].combine_chunks()),
+    "days": pa.ListArray.from_arrays(pairs, first["day"].combine_chunks()),
+    "whole": records[:50],
+    "several": pa.ListArray.from_arrays(pairs, records),
+    "by_id": pa.MapArray.from_arrays(pairs, first["id"].combine_chunks(), first["note"].combine_chunks()),
+}
+pq.write_table(pa.table(nested), f"{sys.argv[1]}/nested")

@@ -1,16 +1,19 @@
 package turntable.parquet;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import turntable.parquet.FileType.Kind;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -30,32 +33,71 @@ final class Conversions {
 
   private Conversions() {}
 
-  static UnaryOperator<Object> between(
-      FileType from, Definition.TableColumn column, ParquetRows.Host host) {
-    SqlType type = column.type();
-    TypeCodec codec = Types.codec(type);
+  /** What to read, and how to convert each value of it that is not NULL. */
+  record Load(Output output, UnaryOperator<Object> convert) {}
+
+  static Load of(
+      ParquetFile file, int number, Definition.TableColumn target, ParquetRows.Parser parser) {
+    FileColumn column = file.columns().get(number);
+    Field field = file.field(number);
+    SqlType type = target.type();
+    boolean isList = field.shape() instanceof Field.ListOf;
     UnaryOperator<Object> convert;
-    if (from.kind() == Kind.NULL
-        || (!type.array() && type.kind() == TypeKind.BYTEA && from.kind() == Kind.BINARY)) {
-      convert = value -> value;
-    } else if (from.kind() == Kind.STRING
-        || (from.kind() == Kind.BINARY && !type.array() && TEXTS.contains(type.kind()))) {
-      convert = value -> host.parse(codec, host.text((byte[]) value));
-    } else if (from.kind() == Kind.NUMBER && !type.array() && NUMBERS.contains(type.kind())) {
-      convert = value -> number((Number) value, type);
-    } else if (!type.array() && isSame(from.kind(), type.kind())) {
-      convert = value -> unchanged(value, codec, type);
+    if (isList && type.array()) {
+      UnaryOperator<Object> each =
+          between(column.children().getFirst(), file, type.element(), parser);
+      convert =
+          each == null
+              ? null
+              : list -> SqlArrays.map((List<?>) list, one -> one == null ? null : each.apply(one));
     } else {
+      convert = between(column, file, type, parser);
+    }
+    if (convert == null) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "column \""
-              + column.name()
+              + target.name()
               + "\" is of type "
               + Types.displayName(type)
               + " but the file's is "
-              + from.kind().name().toLowerCase(Locale.ROOT));
+              + describe(column, file));
     }
-    return stored -> convert.apply(from.decode().apply(stored));
+    return new Load(new Output.Stored(field, isList && !type.array()), convert);
+  }
+
+  private static String describe(FileColumn column, ParquetFile file) {
+    return switch (column.form()) {
+      case LEAF -> FileType.of(column, file.footer()).kind().name().toLowerCase(Locale.ROOT);
+      case LIST -> "list of " + describe(column.children().getFirst(), file);
+      case MAP, STRUCT, UNKNOWN -> column.form().name().toLowerCase(Locale.ROOT);
+    };
+  }
+
+  /** A nested value arrives as jsonb. Null if the types do not go together. */
+  private static @Nullable UnaryOperator<Object> between(
+      FileColumn column, ParquetFile file, SqlType type, ParquetRows.Parser parser) {
+    TypeCodec codec = Types.codec(type);
+    TypeKind to = type.array() ? TypeKind.UNKNOWN : type.kind();
+    if (column.form() != FileColumn.Form.LEAF) {
+      return to == TypeKind.JSONB || to == TypeKind.JSON ? value -> value : null;
+    }
+    FileType from = FileType.of(column, file.footer());
+    if (from.kind() == Kind.NULL || (from.kind() == Kind.BINARY && to == TypeKind.BYTEA)) {
+      return value -> value;
+    }
+    if (from.kind() == Kind.STRING) {
+      return value -> parser.apply(codec, (String) value);
+    }
+    if (from.kind() == Kind.BINARY && TEXTS.contains(to)) {
+      return value -> parser.apply(codec, Texts.decode((byte[]) value));
+    }
+    if (from.kind() == Kind.NUMBER && NUMBERS.contains(to)) {
+      return from.type().kind() == TypeKind.FLOAT4
+          ? value -> number(((Double) value).floatValue(), type)
+          : value -> number((Number) value, type);
+    }
+    return isSame(from.kind(), to) ? value -> unchanged(value, codec, type) : null;
   }
 
   private static boolean isSame(Kind from, TypeKind to) {

@@ -1,35 +1,33 @@
 package turntable.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.time.LocalDate;
-import java.util.Objects;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
+import turntable.parquet.Decoding.Decimals;
+import turntable.parquet.Decoding.Longs;
+import turntable.parquet.page.Bytes;
+import turntable.parquet.page.Damage;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Interval;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
-/**
- * What a file's column means. {@code decode} turns a stored value into the form that TypeKind
- * documents, and a string into its bytes.
- */
-record FileType(Kind kind, UnaryOperator<Object> decode) {
+/** What a leaf of a file's schema means: the narrowest type that holds it, and how to decode it. */
+record FileType(Kind kind, SqlType type, Decoding decoding) {
   enum Kind {
     BOOLEAN,
-    /** A Long, a BigDecimal, a Float or a Double. */
     NUMBER,
     STRING,
     BINARY,
@@ -45,18 +43,23 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
     NULL
   }
 
-  private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
-  private static final int JULIAN_DAY_OF_1970 = 2_440_588;
-  private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
-  private static final long DAY_OF_1900 = LocalDate.of(1900, 1, 1).toEpochDay();
+  /** The type of a column that has only NULLs. */
+  static final SqlType OF_NULLS = SqlType.UNKNOWN;
 
-  /** Far more than any writer uses, and few enough to compute with. */
-  private static final int MAX_DECIMAL_DIGITS = 1_000;
+  private static final int UUID_BYTES = 16;
+  private static final int INTERVAL_BYTES = 12;
+  private static final SqlType UINT64 = SqlType.numeric(20, 0);
+
+  private static final Decoding TEXTS = new Decoding.Boxed(FileType::text);
+  private static final Decoding BYTES =
+      new Decoding.Boxed(
+          (bytes, start, length) -> Arrays.copyOfRange(bytes, start, start + length));
+  private static final Decoding UUIDS = new Decoding.Boxed(FileType::uuid);
 
   static FileType of(FileColumn column, FileMetaData footer) {
     SchemaElement element = column.element();
     FileType type =
-        column.isNested()
+        column.form() != FileColumn.Form.LEAF
             ? null
             : element.isSetLogicalType()
                 ? logical(element, requireNonNull(element.getLogicalType()))
@@ -65,127 +68,178 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
                     : physical(requireNonNull(element.getType()));
     if (type == null) {
       throw SqlException.unsupported(
-          "COPY from the Parquet column \""
-              + column.name()
-              + "\", which is "
-              + (column.isNested() ? "a list, a map or a struct" : "of an unknown type"));
+          "the Parquet column \"" + column.name() + "\", which is of an unknown type,");
     }
-    return OldCalendar.mayHold(footer, type.kind) ? type.whereCalendarsAgree() : type;
+    return type.decoding instanceof Longs times && OldCalendar.mayHold(footer, type.kind)
+        ? new FileType(
+            type.kind, type.type, FileTimes.whereCalendarsAgree(times, type.kind == Kind.DATE))
+        : type;
+  }
+
+  /**
+   * Decodes a leaf as a table's type, which may have been widened since the file was written. The
+   * table also says what bare bytes are, and whether a timestamp is in UTC.
+   */
+  static Decoding decodingAs(SqlType wanted, FileColumn column, FileMetaData footer) {
+    if (column.form() != FileColumn.Form.LEAF && column.form() != FileColumn.Form.UNKNOWN) {
+      throw mismatch(column, Types.displayName(wanted), "nested");
+    }
+    FileType stored = of(column, footer);
+    Decoding decoding =
+        stored.kind == Kind.NULL ? new Decoding.OnlyNulls(wanted) : stored.as(wanted);
+    if (decoding == null) {
+      throw mismatch(column, Types.displayName(wanted), Types.displayName(stored.type));
+    }
+    return decoding;
+  }
+
+  static SqlException mismatch(FileColumn column, String wanted, String stored) {
+    return new SqlException(
+        SqlState.DATATYPE_MISMATCH,
+        "the Parquet column \""
+            + column.name()
+            + "\" is "
+            + stored
+            + ", and cannot be read as "
+            + wanted);
+  }
+
+  private @Nullable Decoding as(SqlType wanted) {
+    boolean bytes = kind == Kind.STRING || kind == Kind.BINARY;
+    return switch (wanted.kind()) {
+      case INT2 -> integers(Short.MIN_VALUE, Short.MAX_VALUE, wanted);
+      case INT4 -> integers(Integer.MIN_VALUE, Integer.MAX_VALUE, wanted);
+      case INT8 -> integers(Long.MIN_VALUE, Long.MAX_VALUE, wanted);
+      case FLOAT8 -> decoding instanceof Decoding.Doubles ? decoding : null;
+      case NUMERIC ->
+          decoding instanceof Decimals stored
+                  && (!wanted.hasModifier() || wanted.scale() == stored.scale())
+              ? new Decimals(stored.storage(), stored.scale(), wanted)
+              : null;
+      case TEXT -> bytes ? TEXTS : null;
+      case BYTEA -> bytes ? BYTES : null;
+      case UUID -> kind == Kind.UUID || kind == Kind.BINARY ? UUIDS : null;
+      case TIMESTAMP, TIMESTAMPTZ ->
+          type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ
+              ? decoding
+              : null;
+      default -> wanted.equals(type) ? decoding : null;
+    };
+  }
+
+  private @Nullable Decoding integers(long least, long greatest, SqlType wanted) {
+    return kind == Kind.NUMBER && decoding instanceof Longs stored
+        ? stored.within(least, greatest, () -> Decoding.doesNotFit(wanted))
+        : null;
   }
 
   private static FileType physical(Type type) {
     return switch (type) {
-      case BOOLEAN -> new FileType(Kind.BOOLEAN, value -> value);
-      case INT32, INT64, FLOAT, DOUBLE -> new FileType(Kind.NUMBER, value -> value);
-      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> new FileType(Kind.BINARY, value -> value);
-      case INT96 ->
-          new FileType(
-              Kind.INT96,
-              value -> {
-                ByteBuffer in = littleEndian(value);
-                return int96(in.getLong(), in.getInt());
-              });
+      case BOOLEAN -> new FileType(Kind.BOOLEAN, SqlType.BOOL, new Decoding.Booleans());
+      case INT32 -> new FileType(Kind.NUMBER, SqlType.INT4, Longs.AS_STORED);
+      case INT64 -> new FileType(Kind.NUMBER, SqlType.INT8, Longs.AS_STORED);
+      case FLOAT -> floats(Float.BYTES);
+      case DOUBLE -> floats(Double.BYTES);
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+          new FileType(Kind.BINARY, SqlType.of(TypeKind.BYTEA), BYTES);
+      case INT96 -> new FileType(Kind.INT96, SqlType.TIMESTAMPTZ, FileTimes.INT96);
     };
   }
 
-  /**
-   * Microseconds since 1970. Spark counts from the first Julian day in 64 bits, so its latest 6,700
-   * years wrap around to days that are far too early to be meant.
-   */
-  static long int96(long nanosOfDay, int julianDay) {
-    long micros = micros(nanosOfDay, TimeUnit.NANOSECONDS);
-    return julianDay < 0
-        ? Math.addExact(scaled(julianDay, MICROS_PER_DAY), micros)
-            - JULIAN_DAY_OF_1970 * MICROS_PER_DAY
-        : Math.addExact(scaled(julianDay - (long) JULIAN_DAY_OF_1970, MICROS_PER_DAY), micros);
+  private static FileType floats(int width) {
+    SqlType type = width == Double.BYTES ? SqlType.FLOAT8 : SqlType.of(TypeKind.FLOAT4);
+    return new FileType(Kind.NUMBER, type, new Decoding.Doubles(width));
   }
 
   private static @Nullable FileType logical(SchemaElement element, LogicalType type) {
     return switch (type.getSetField()) {
       case STRING, ENUM, JSON -> converted(element, ConvertedType.UTF8);
       case DATE -> converted(element, ConvertedType.DATE);
-      case DECIMAL -> decimal(element, type.getDECIMAL().getScale());
+      case DECIMAL ->
+          decimal(element, type.getDECIMAL().getPrecision(), type.getDECIMAL().getScale());
       case INTEGER ->
-          converted(
-              element,
-              type.getINTEGER().isIsSigned() ? ConvertedType.INT_64 : ConvertedType.UINT_64);
-      case TIME -> time(element, Kind.TIME, unit(requireNonNull(type.getTIME().getUnit())));
+          integer(element, type.getINTEGER().getBitWidth(), type.getINTEGER().isIsSigned());
+      case TIME -> timeOfDay(element, unit(requireNonNull(type.getTIME().getUnit())));
       case TIMESTAMP ->
-          time(
+          timestamp(
               element,
-              type.getTIMESTAMP().isIsAdjustedToUTC() ? Kind.TIMESTAMPTZ : Kind.TIMESTAMP,
+              type.getTIMESTAMP().isIsAdjustedToUTC(),
               unit(requireNonNull(type.getTIMESTAMP().getUnit())));
       case UUID ->
-          ofBytes(
-              element,
-              Kind.UUID,
-              value -> {
-                ByteBuffer in = ByteBuffer.wrap((byte[]) value);
-                return new java.util.UUID(in.getLong(), in.getLong());
-              });
-      case FLOAT16 ->
-          ofBytes(
-              element, Kind.NUMBER, value -> Float.float16ToFloat(littleEndian(value).getShort()));
-      case UNKNOWN ->
-          new FileType(
-              Kind.NULL,
-              _ -> {
-                throw Source.damaged("a column of NULLs has a value");
-              });
+          isFixed(element, UUID_BYTES)
+              ? new FileType(Kind.UUID, SqlType.of(TypeKind.UUID), UUIDS)
+              : null;
+      case FLOAT16 -> isFixed(element, Short.BYTES) ? floats(Short.BYTES) : null;
+      case UNKNOWN -> new FileType(Kind.NULL, OF_NULLS, new Decoding.OnlyNulls(OF_NULLS));
       case null, default -> null;
     };
   }
 
   private static @Nullable FileType converted(SchemaElement element, ConvertedType type) {
     return switch (type) {
-      case UTF8, ENUM, JSON -> ofBytes(element, Kind.STRING, value -> value);
-      case DECIMAL -> decimal(element, element.getScale());
-      case DATE -> date(element);
-      case TIME_MILLIS -> time(element, Kind.TIME, TimeUnit.MILLISECONDS);
-      case TIME_MICROS -> time(element, Kind.TIME, TimeUnit.MICROSECONDS);
-      case TIMESTAMP_MILLIS -> time(element, Kind.TIMESTAMPTZ, TimeUnit.MILLISECONDS);
-      case TIMESTAMP_MICROS -> time(element, Kind.TIMESTAMPTZ, TimeUnit.MICROSECONDS);
-      case INT_8, INT_16, INT_32, INT_64 -> ofIntegers(element, Kind.NUMBER, number -> number);
-      case UINT_8, UINT_16, UINT_32, UINT_64 ->
-          ofIntegers(
-              element,
-              Kind.NUMBER,
-              number ->
-                  number >= 0
-                      ? (Object) number
-                      : element.getType() == Type.INT32
-                          ? (Object) Integer.toUnsignedLong((int) number)
-                          : new BigDecimal(Long.toUnsignedString(number)));
+      case UTF8, ENUM, JSON ->
+          isBytes(element) ? new FileType(Kind.STRING, SqlType.TEXT, TEXTS) : null;
+      case DECIMAL -> decimal(element, element.getPrecision(), element.getScale());
+      case DATE -> ofIntegers(element, Kind.DATE, SqlType.DATE, FileTimes.DATES);
+      case TIME_MILLIS -> timeOfDay(element, TimeUnit.MILLISECONDS);
+      case TIME_MICROS -> timeOfDay(element, TimeUnit.MICROSECONDS);
+      case TIMESTAMP_MILLIS -> timestamp(element, true, TimeUnit.MILLISECONDS);
+      case TIMESTAMP_MICROS -> timestamp(element, true, TimeUnit.MICROSECONDS);
+      case INT_8, INT_16 -> integer(element, Short.SIZE, true);
+      case INT_32, INT_64 -> integer(element, Long.SIZE, true);
+      case UINT_8 -> integer(element, Byte.SIZE, false);
+      case UINT_16 -> integer(element, Short.SIZE, false);
+      case UINT_32, UINT_64 -> integer(element, Long.SIZE, false);
       case INTERVAL ->
-          ofBytes(
-              element,
-              Kind.INTERVAL,
-              value -> {
-                ByteBuffer in = littleEndian(value);
-                return new Interval(
-                    in.getInt(),
-                    in.getInt(),
-                    TimeUnit.MILLISECONDS.toMicros(Integer.toUnsignedLong(in.getInt())));
-              });
+          isFixed(element, INTERVAL_BYTES)
+              ? new FileType(
+                  Kind.INTERVAL, SqlType.INTERVAL, new Decoding.Boxed(FileType::interval))
+              : null;
       case MAP, MAP_KEY_VALUE, LIST, BSON -> null;
     };
   }
 
-  private static @Nullable FileType decimal(SchemaElement element, int scale) {
-    if (scale < 0 || scale > MAX_DECIMAL_DIGITS) {
+  private static @Nullable FileType integer(
+      SchemaElement element, int declaredBits, boolean signed) {
+    boolean wide = element.getType() == Type.INT64;
+    if (wide && !signed) {
+      return new FileType(Kind.NUMBER, UINT64, new Decimals(Decimals.Storage.UNSIGNED, 0, UINT64));
+    }
+    int bits = (wide ? Long.SIZE : Math.min(declaredBits, Integer.SIZE)) + (signed ? 0 : 1);
+    return ofIntegers(
+        element,
+        Kind.NUMBER,
+        bits <= Short.SIZE ? SqlType.INT2 : bits <= Integer.SIZE ? SqlType.INT4 : SqlType.INT8,
+        signed
+            ? Longs.AS_STORED
+            : new Longs(0, Integer.MAX_VALUE, (stored, _) -> Integer.toUnsignedLong((int) stored)));
+  }
+
+  private static @Nullable FileType decimal(SchemaElement element, int precision, int scale) {
+    if (scale < 0 || scale > Decimals.MAX_DIGITS) {
       return null;
     }
-    FileType narrow =
-        ofIntegers(element, Kind.NUMBER, unscaled -> BigDecimal.valueOf(unscaled, scale));
-    return narrow != null
-        ? narrow
-        : ofBytes(
-            element,
-            Kind.NUMBER,
-            value -> {
-              Objects.checkIndex(((byte[]) value).length, MAX_DECIMAL_DIGITS);
-              return new BigDecimal(new BigInteger((byte[]) value), scale);
-            });
+    SqlType type =
+        precision >= Math.max(scale, 1) && precision <= Decimals.MAX_DIGITS
+            ? SqlType.numeric(precision, scale)
+            : SqlType.NUMERIC;
+    return isBytes(element)
+        ? new FileType(
+            Kind.NUMBER, type, new Decimals(Decimals.Storage.BIG_ENDIAN_BYTES, scale, type))
+        : ofIntegers(
+            element, Kind.NUMBER, type, new Decimals(Decimals.Storage.SIGNED, scale, type));
+  }
+
+  private static @Nullable FileType timeOfDay(SchemaElement element, TimeUnit unit) {
+    return ofIntegers(element, Kind.TIME, SqlType.of(TypeKind.TIME), FileTimes.timesOfDay(unit));
+  }
+
+  private static @Nullable FileType timestamp(SchemaElement element, boolean utc, TimeUnit unit) {
+    return ofIntegers(
+        element,
+        utc ? Kind.TIMESTAMPTZ : Kind.TIMESTAMP,
+        utc ? SqlType.TIMESTAMPTZ : SqlType.TIMESTAMP,
+        FileTimes.timestamps(unit));
   }
 
   private static TimeUnit unit(org.apache.parquet.format.TimeUnit unit) {
@@ -201,91 +255,48 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
     throw SqlException.unsupported("a Parquet time in an unknown unit");
   }
 
-  /** DuckDB writes its infinities as the greatest number and its negation. */
-  static @Nullable FileType date(SchemaElement element) {
-    return ofIntegers(
-        element,
-        Kind.DATE,
-        days -> {
-          if (days <= Integer.MIN_VALUE) {
-            throw new SqlException(
-                SqlState.DATETIME_FIELD_OVERFLOW,
-                "a date is the least 32-bit integer, which some writers use for a missing one");
-          }
-          return days == Integer.MAX_VALUE
-              ? Long.MAX_VALUE
-              : days == -Integer.MAX_VALUE ? Long.MIN_VALUE : days;
-        });
-  }
-
-  static @Nullable FileType time(SchemaElement element, Kind kind, TimeUnit unit) {
-    return ofIntegers(
-        element,
-        kind,
-        count -> {
-          if (count == Long.MIN_VALUE) {
-            throw new SqlException(
-                SqlState.DATETIME_FIELD_OVERFLOW,
-                "a time is the least 64-bit integer, which some writers use for a missing one");
-          }
-          return count == Long.MAX_VALUE
-              ? count
-              : count == -Long.MAX_VALUE ? Long.MIN_VALUE : micros(count, unit);
-        });
-  }
-
-  private static long micros(long count, TimeUnit unit) {
-    if (unit != TimeUnit.NANOSECONDS) {
-      return scaled(count, unit.toMicros(1));
-    }
-    if (count % 1_000 != 0) {
-      throw new SqlException(
-          SqlState.DATETIME_FIELD_OVERFLOW,
-          "a time has nanoseconds, and a column holds only microseconds");
-    }
-    return count / 1_000;
-  }
-
-  private static long scaled(long count, long factor) {
-    if (Math.abs(count) >= Long.MAX_VALUE / factor) {
-      throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "timestamp out of range");
-    }
-    return count * factor;
-  }
-
-  private FileType whereCalendarsAgree() {
-    long first = kind == Kind.DATE ? FIRST_GREGORIAN_DAY : DAY_OF_1900 * MICROS_PER_DAY;
-    String early = kind == Kind.DATE ? "a date before 1582-10-15" : "a timestamp before 1900";
-    return new FileType(
-        kind,
-        stored -> {
-          Object value = decode.apply(stored);
-          if ((Long) value < first) {
-            throw SqlException.unsupported(
-                    early + " from a writer that may use the legacy calendar")
-                .with(
-                    'H',
-                    "Write the file again with Spark 3.1 or later, with its rebase modes for writing set to CORRECTED.");
-          }
-          return value;
-        });
-  }
-
   private static @Nullable FileType ofIntegers(
-      SchemaElement element, Kind kind, LongFunction<Object> decode) {
+      SchemaElement element, Kind kind, SqlType type, Decoding decoding) {
     return element.getType() == Type.INT32 || element.getType() == Type.INT64
-        ? new FileType(kind, value -> decode.apply((Long) value))
+        ? new FileType(kind, type, decoding)
         : null;
   }
 
-  private static @Nullable FileType ofBytes(
-      SchemaElement element, Kind kind, UnaryOperator<Object> decode) {
-    return element.getType() == Type.BYTE_ARRAY || element.getType() == Type.FIXED_LEN_BYTE_ARRAY
-        ? new FileType(kind, decode)
-        : null;
+  private static boolean isBytes(SchemaElement element) {
+    return element.getType() == Type.BYTE_ARRAY || element.getType() == Type.FIXED_LEN_BYTE_ARRAY;
   }
 
-  private static ByteBuffer littleEndian(Object bytes) {
-    return ByteBuffer.wrap((byte[]) bytes).order(ByteOrder.LITTLE_ENDIAN);
+  private static boolean isFixed(SchemaElement element, int length) {
+    return element.getType() == Type.FIXED_LEN_BYTE_ARRAY && element.getType_length() == length;
+  }
+
+  /** Only a NUL or a replacement character calls for the strict decoder, which needs a copy. */
+  private static String text(byte[] bytes, int start, int length) {
+    String text = new String(bytes, start, length, UTF_8);
+    return text.indexOf(0) < 0 && text.indexOf(0xfffd) < 0
+        ? text
+        : Texts.decode(Arrays.copyOfRange(bytes, start, start + length));
+  }
+
+  private static UUID uuid(byte[] bytes, int start, int length) {
+    requireLength(length, UUID_BYTES);
+    return new UUID(
+        Long.reverseBytes(Bytes.longAt(bytes, start)),
+        Long.reverseBytes(Bytes.longAt(bytes, start + Long.BYTES)));
+  }
+
+  private static Interval interval(byte[] bytes, int start, int length) {
+    requireLength(length, INTERVAL_BYTES);
+    long millis = Integer.toUnsignedLong(Bytes.intAt(bytes, start + 2 * Integer.BYTES));
+    return new Interval(
+        Bytes.intAt(bytes, start),
+        Bytes.intAt(bytes, start + Integer.BYTES),
+        TimeUnit.MILLISECONDS.toMicros(millis));
+  }
+
+  private static void requireLength(int length, int expected) {
+    if (length != expected) {
+      throw Damage.of("a value has " + length + " bytes in place of " + expected);
+    }
   }
 }

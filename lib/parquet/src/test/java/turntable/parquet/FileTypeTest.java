@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,15 +26,15 @@ class FileTypeTest {
   void readsTimestampsAsSparkWritesThem(Instant time) {
     long micros = time.getEpochSecond() * 1_000_000 + time.getNano() / 1_000;
     long julian = micros + 2_440_588 * MICROS_PER_DAY;
-    assertThat(FileType.int96(julian % MICROS_PER_DAY * 1_000, (int) (julian / MICROS_PER_DAY)))
+    assertThat(FileTimes.int96(julian % MICROS_PER_DAY * 1_000, (int) (julian / MICROS_PER_DAY)))
         .isEqualTo(micros);
   }
 
   @Test
   void refusesTheLeastIntegerAsADate() {
-    FileType type = FileType.date(new SchemaElement("day").setType(Type.INT32));
-    assertThat(type.decode().apply((long) -Integer.MAX_VALUE)).isEqualTo(Long.MIN_VALUE);
-    assertThatThrownBy(() -> type.decode().apply((long) Integer.MIN_VALUE))
+    Decoding type = FileTimes.DATES;
+    assertThat(type.value(-Integer.MAX_VALUE, new byte[0])).isEqualTo(Long.MIN_VALUE);
+    assertThatThrownBy(() -> type.value(Integer.MIN_VALUE, new byte[0]))
         .isInstanceOfSatisfying(
             SqlException.class, e -> assertThat(e.state().code()).isEqualTo("22008"));
   }
@@ -44,9 +42,8 @@ class FileTypeTest {
   /** That is how pandas marks a missing time. */
   @Test
   void refusesTheLeastIntegerAsATime() {
-    SchemaElement element = new SchemaElement("at").setType(Type.INT64);
-    FileType type = FileType.time(element, FileType.Kind.TIMESTAMP, TimeUnit.MICROSECONDS);
-    assertThatThrownBy(() -> type.decode().apply(Long.MIN_VALUE))
+    Decoding type = FileTimes.timestamps(TimeUnit.MICROSECONDS);
+    assertThatThrownBy(() -> type.value(Long.MIN_VALUE, new byte[0]))
         .isInstanceOfSatisfying(
             SqlException.class, e -> assertThat(e.state().code()).isEqualTo("22008"));
   }

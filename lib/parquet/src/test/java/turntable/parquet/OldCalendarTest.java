@@ -76,7 +76,7 @@ class OldCalendarTest {
     return FileColumn.allOf(footer).stream()
         .filter(column -> {
           try {
-            assertThat(FileType.of(column, footer).decode().apply(stored(column.name(), day)))
+            assertThat(decoded(FileType.of(column, footer), stored(column.name(), day)))
                 .isEqualTo(column.name().equals("day") ? day : TimeUnit.DAYS.toMicros(day));
             return false;
           } catch (SqlException e) {
@@ -86,6 +86,12 @@ class OldCalendarTest {
         })
         .map(FileColumn::name)
         .collect(Collectors.joining(" "));
+  }
+
+  private static Object decoded(FileType type, Object stored) {
+    return stored instanceof byte[] bytes
+        ? type.decoding().value(0, bytes)
+        : type.decoding().value((Long) stored, new byte[0]);
   }
 
   private static Object stored(String column, long day) {

@@ -24,15 +24,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
 
 /** Files that DuckDB writes, whole and damaged. */
 final class ParquetRowsTest {
-  private static final long MEMORY_BYTES = 32 << 20;
   private static final String VARIED =
       "SELECT i::int AS a, CASE WHEN i % 3 > 0 THEN i * i * 1000003 END AS b, 'x' || i % 5 AS c, md5(i::text) AS d, i / 4 AS e, i % 2 = 0 AS f, (i / 8)::decimal(30,3) AS g FROM range(%d) AS t(i)";
   private static final List<SqlType> VARIED_TYPES =
@@ -47,28 +44,6 @@ final class ParquetRowsTest {
 
   @TempDir Path directory;
 
-  private static final class Host implements ParquetRows.Host {
-    long reserved;
-
-    @Override
-    public void reserve(long bytes) {
-      reserved += bytes;
-      if (reserved > MEMORY_BYTES) {
-        throw new SqlException(SqlState.OUT_OF_MEMORY, "no memory");
-      }
-    }
-
-    @Override
-    public String text(byte[] bytes) {
-      return new String(bytes, UTF_8);
-    }
-
-    @Override
-    public Object parse(TypeCodec type, String text) {
-      return text;
-    }
-  }
-
   private Path write(String query, String options) throws SQLException {
     Path file = directory.resolve("file.parquet");
     try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
@@ -82,7 +57,7 @@ final class ParquetRowsTest {
     try (FileChannel channel = FileChannel.open(file)) {
       ParquetRows rows =
           new ParquetRows(
-              channel,
+              RangedFile.of(channel, channel.size()),
               IntStream.range(0, types.size())
                   .mapToObj(i ->
                       new Definition.TableColumn(
@@ -95,7 +70,8 @@ final class ParquetRowsTest {
                           null))
                   .toList(),
               false,
-              new Host());
+              new Budget(),
+              (_, text) -> text);
       return Stream.generate(rows::next).takeWhile(Objects::nonNull).map(Arrays::asList).toList();
     }
   }
@@ -167,7 +143,7 @@ final class ParquetRowsTest {
           'read as text'                       | bytea       |      | read as text
           1                                    | text        |      | 42804
           true                                 | int4        |      | 42804
-          [1]                                  | int4        |      | 0A000
+          [1]                                  | int4        |      | 42804
           1 AS a, 2                            | int4        |      | 22P04
           """)
   void valuesAreExactOrRefused(String value, String type, String modifiers, String expected)

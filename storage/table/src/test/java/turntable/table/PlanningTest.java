@@ -10,13 +10,14 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import turntable.kernel.Restriction;
+import turntable.parquet.Bounds;
 import turntable.sql.type.SqlType;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.SharedCache;
-import turntable.table.format.Bounds;
 import turntable.table.format.FileName;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.format.StoredBounds;
 import turntable.table.format.Values;
 import turntable.table.layer.Run;
 import turntable.table.read.KeyRange;
@@ -36,8 +37,8 @@ class PlanningTest {
     RunWriter writer = new RunWriter(store, 1, 1, Projection.all(SCHEMA));
     for (long i = 0; i < FILES; i++) {
       ByteBuf bounds = Unpooled.buffer();
-      new Bounds(i * 10, i * 10 + 9).write(2, bounds);
-      new Bounds(i * 7919 % FILES, i * 7919 % FILES).write(3, bounds);
+      StoredBounds.write(new Bounds(i * 10, i * 10 + 9), 2, bounds);
+      StoredBounds.write(new Bounds(i * 7919 % FILES, i * 7919 % FILES), 3, bounds);
       writer.reuse(
           new Segment(
               new FileName(1, 1, i, FileName.Kind.PARQUET),

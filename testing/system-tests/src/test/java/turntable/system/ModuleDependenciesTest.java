@@ -30,11 +30,11 @@ class ModuleDependenciesTest {
           "rewrite",
           "dialectb",
           "table",
+          "parquet",
           "kernel",
           "s3",
           "blob",
           "catalog",
-          "parquet",
           "sql",
           "net");
   private static final JavaClasses CLASSES =

@@ -41,19 +41,20 @@ import turntable.cli.cluster.LocalCluster;
 import turntable.client.Endpoint;
 import turntable.kernel.vector.Batches;
 import turntable.net.Transport;
+import turntable.parquet.Bounds;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 import turntable.system.ProcessCluster;
 import turntable.system.TextRows;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.SharedCache;
-import turntable.table.format.Bounds;
 import turntable.table.format.Checkpoint;
 import turntable.table.format.Edit;
 import turntable.table.format.Edits;
 import turntable.table.format.FileName;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.format.StoredBounds;
 import turntable.table.format.Values;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Run;
@@ -263,9 +264,9 @@ public final class MetadataBenchmark {
     syntheticNames.add(name.toString());
     long last = first + FILE_KEYS - 1;
     ByteBuf bounds = Unpooled.buffer();
-    new Bounds(first, last).write(1, bounds);
-    new Bounds(first, last).write(2, bounds);
-    new Bounds(scattered, scattered).write(3, bounds);
+    StoredBounds.write(new Bounds(first, last), 1, bounds);
+    StoredBounds.write(new Bounds(first, last), 2, bounds);
+    StoredBounds.write(new Bounds(scattered, scattered), 3, bounds);
     return new Segment(
         name,
         FILE_BYTES,

@@ -17,7 +17,7 @@ public enum IntervalStyle {
     return valueOf(setting.toUpperCase(Locale.ROOT));
   }
 
-  String show(Interval interval) {
+  public String show(Interval interval) {
     return switch (this) {
       case POSTGRES -> DateTimeText.of(interval);
       case POSTGRES_VERBOSE -> verbose(fields(interval));

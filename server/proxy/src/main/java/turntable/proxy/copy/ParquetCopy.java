@@ -15,15 +15,15 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import turntable.parquet.Host;
 import turntable.parquet.ParquetRows;
-import turntable.proxy.wire.Utf8;
+import turntable.parquet.RangedFile;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.Environment;
-import turntable.sql.type.TypeCodec;
 
 /**
  * The rows of a Parquet file that a client sends. Its description comes last, so the whole file
@@ -45,7 +45,6 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
   private @Nullable FileChannel file;
   private @Nullable ParquetRows rows;
   private @Nullable Object @Nullable [] row;
-  private long rowsTaken;
   private boolean checked;
 
   /** With {@code chosen}, the statement lists its columns, and the file may have others too. */
@@ -67,19 +66,19 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
   @Override
   public boolean hasNext() {
     if (rows == null) {
-      rows = new ParquetRows(receive(), columns, chosen, new Host());
+      rows =
+          new ParquetRows(
+              receive(),
+              columns,
+              chosen,
+              new Budget(),
+              (type, text) -> type.fromText(text, environment));
     }
     if (row == null) {
       try {
         row = rows.next();
       } catch (SqlException error) {
-        throw error.with(
-            'W',
-            "COPY "
-                + table
-                + ", record "
-                + (rowsTaken + 1)
-                + (rows.failedColumn() == null ? "" : ", column " + rows.failedColumn()));
+        throw error.with('W', "COPY " + table + ", " + rows.failedAt());
       }
       if (row == null && !checked) {
         requireAsReceived(requireNonNull(file));
@@ -97,11 +96,10 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
     environment.checkCancelled();
     @Nullable Object[] next = requireNonNull(row);
     row = null;
-    rowsTaken++;
     return next;
   }
 
-  private FileChannel receive() {
+  private RangedFile receive() {
     try {
       Path path = Files.createTempFile("copy", ".parquet");
       FileStore disk = Files.getFileStore(path.getParent());
@@ -125,7 +123,7 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
           file.write(bytes);
         }
       }
-      return file;
+      return RangedFile.of(file, file.size());
     } catch (IOException e) {
       throw new SqlException(
           SqlState.DISK_FULL, "the proxy cannot hold the Parquet file: " + e.getMessage());
@@ -152,10 +150,9 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
     }
   }
 
-  private final class Host implements ParquetRows.Host {
+  private final class Budget implements Host {
     @Override
     public void reserve(long bytes) {
-      environment.checkCancelled();
       if (bytes > 0) {
         memory.add(bytes);
       } else {
@@ -164,13 +161,8 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
     }
 
     @Override
-    public String text(byte[] bytes) {
-      return Utf8.decode(bytes, 0, bytes.length);
-    }
-
-    @Override
-    public Object parse(TypeCodec type, String text) {
-      return type.fromText(text, environment);
+    public void checkCancelled() {
+      environment.checkCancelled();
     }
   }
 

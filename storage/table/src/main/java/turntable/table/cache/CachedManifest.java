@@ -6,9 +6,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.Form;
-import turntable.table.format.Bounds;
+import turntable.parquet.Bounds;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.format.StoredBounds;
 import turntable.table.read.KeyRange;
 import turntable.table.read.Pruner;
 
@@ -86,7 +87,7 @@ public final class CachedManifest implements Weighed {
   private Limits limits(int columnId) {
     Limits limits = new Limits(new long[entries.size()], new long[entries.size()]);
     for (int i = 0; i < entries.size(); i++) {
-      Bounds bounds = Bounds.of(entries.get(i), columnId);
+      Bounds bounds = StoredBounds.of(entries.get(i), columnId);
       limits.least[i] = bounds == null ? Long.MIN_VALUE : (Long) bounds.least();
       limits.greatest[i] = bounds == null ? Long.MAX_VALUE : (Long) bounds.greatest();
     }

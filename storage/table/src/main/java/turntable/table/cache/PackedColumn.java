@@ -2,7 +2,7 @@ package turntable.table.cache;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import turntable.table.format.Bytes;
+import turntable.parquet.page.Bytes;
 
 /**
  * One column of a page on its way into a {@link PackedPage}. Each row has a number, which is {@code

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
-import turntable.table.format.Bytes;
+import turntable.parquet.page.Bytes;
 import turntable.table.format.FileIndex;
 
 /**

@@ -5,10 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.parquet.Bounds;
 import turntable.sql.schema.Definition;
-import turntable.table.format.Bounds;
 import turntable.table.format.FileName;
 import turntable.table.format.Segment;
+import turntable.table.format.StoredBounds;
 
 /**
  * One version of a table as plain Parquet files, for readers that know nothing of layers. The files
@@ -32,7 +33,7 @@ public record Export(
       Map<Integer, Object> least = new HashMap<>();
       Map<Integer, Object> greatest = new HashMap<>();
       for (Definition.TableColumn column : columns) {
-        Bounds bounds = Bounds.of(segment, column.id());
+        Bounds bounds = StoredBounds.of(segment, column.id());
         if (bounds != null) {
           least.put(column.id(), bounds.least());
           greatest.put(column.id(), bounds.greatest());

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
+import turntable.parquet.Bounds;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;

@@ -2,6 +2,7 @@ package turntable.table.format;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.parquet.Bounds;
 
 /**
  * Where a data file's pages are and what they hold. Every column breaks into pages at the same

@@ -34,6 +34,7 @@ import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.jspecify.annotations.Nullable;
+import turntable.parquet.Bounds;
 import turntable.sql.type.TypeKind;
 
 /** Describes a data file to other Parquet readers. Our own reads use the page index instead. */

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.parquet.format.Util;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
+import turntable.parquet.Bounds;
 import turntable.table.layer.Chunk;
 import turntable.table.read.Projection;
 
@@ -144,7 +145,7 @@ public final class ParquetWriter {
     }
     Bounds whole = column.bounds();
     if (whole != null) {
-      whole.write(column.field().id(), bounds);
+      StoredBounds.write(whole, column.field().id(), bounds);
     }
     int length = out.writerIndex() - columnAt;
     footer.add(column, whole, columnAt, length, length + saved);

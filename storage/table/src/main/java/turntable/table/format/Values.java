@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.VectorBuilder;
+import turntable.parquet.page.Bytes;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Interval;

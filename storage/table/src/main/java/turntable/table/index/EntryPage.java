@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import turntable.table.format.Bytes;
+import turntable.parquet.page.Bytes;
 import turntable.table.format.KeyOrder;
 
 /**

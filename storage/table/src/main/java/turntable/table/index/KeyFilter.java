@@ -3,7 +3,7 @@ package turntable.table.index;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.zip.CRC32C;
-import turntable.table.format.Bytes;
+import turntable.parquet.page.Bytes;
 
 /** A Bloom filter in which a key's bits share one word, so that a test reads one place. */
 final class KeyFilter {

@@ -5,11 +5,12 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
+import turntable.parquet.Bounds;
 import turntable.sql.type.Types;
-import turntable.table.format.Bounds;
 import turntable.table.format.FileIndex;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.format.StoredBounds;
 
 /** Tells from stored bounds which files and pages hold no row that a scan wants. */
 public record Pruner(Schema schema, List<Restriction> restrictions) {
@@ -29,7 +30,7 @@ public record Pruner(Schema schema, List<Restriction> restrictions) {
   }
 
   boolean mayMatch(Segment segment) {
-    return mayMatch(columnId -> Bounds.of(segment, columnId));
+    return mayMatch(columnId -> StoredBounds.of(segment, columnId));
   }
 
   boolean mayMatch(FileIndex index, int page) {

@@ -11,13 +11,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batches;
 import turntable.net.Transport;
+import turntable.parquet.Bounds;
 import turntable.sql.type.Types;
 import turntable.table.cache.FileStore;
-import turntable.table.format.Bounds;
 import turntable.table.format.FileName;
 import turntable.table.format.ParquetWriter;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.format.StoredBounds;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.ChunkBuilder;
 import turntable.table.layer.Run;
@@ -128,7 +129,7 @@ public final class RunWriter {
     for (Schema.Field field : projection.columns()) {
       Bounds union = union(entries, field);
       if (union != null) {
-        union.write(field.id(), bounds);
+        StoredBounds.write(union, field.id(), bounds);
       }
     }
     return ByteBufUtil.getBytes(bounds);
@@ -137,7 +138,7 @@ public final class RunWriter {
   private static @Nullable Bounds union(List<Segment> entries, Schema.Field field) {
     Bounds union = null;
     for (Segment entry : entries) {
-      Bounds bounds = Bounds.of(entry, field.id());
+      Bounds bounds = StoredBounds.of(entry, field.id());
       if (bounds == null) {
         return null;
       }

@@ -98,6 +98,34 @@ final class ParquetImportTest {
     assertThat(Psql.query(cluster, "SELECT count(*) FROM from_arrow")).isEqualTo("0");
     assertThat(cluster.client("psql", "-c", "COPY from_arrow TO STDOUT (FORMAT parquet)").output())
         .contains("Iceberg");
+    listsLoadAsArraysAndTheRestAsJson();
+  }
+
+  private void listsLoadAsArraysAndTheRestAsJson() {
+    Path file = directory.resolve("nested");
+    Psql.run(
+        cluster,
+        "-c",
+        "CREATE TABLE nested (id int, amounts numeric(9,3)[], days jsonb, whole jsonb, several jsonb[], by_id jsonb)",
+        "-c",
+        "CREATE TABLE misfit (amounts int[], whole text, days date)");
+    assertThat(copy("nested", file)).isEqualTo("COPY 50\n");
+    assertThat(copy("from_arrow", directory.resolve("arrow-none.parquet")))
+        .isEqualTo("COPY 5000\n");
+    assertThat(
+            Psql.query(
+                cluster,
+                """
+                SET TimeZone = 'UTC';
+                SELECT count(*) FROM (SELECT * FROM nested INTERSECT
+                  SELECT n, array_agg(amount ORDER BY id), jsonb_agg(day ORDER BY id), (SELECT to_jsonb(w) FROM from_arrow w WHERE w.id = n + 1),
+                    array_agg(to_jsonb(a) ORDER BY id), jsonb_object_agg(id, note)
+                  FROM generate_series(0, 49) n JOIN from_arrow a ON (id - 1) / 2 = n GROUP BY n) AS same\
+                """))
+        .endsWith("50");
+    assertThat(copy("misfit (amounts)", file)).contains("22003", "record 1, column amounts");
+    assertThat(copy("misfit (whole)", file)).contains("42804", "the file's is struct");
+    assertThat(copy("misfit (days)", file)).contains("42804", "the file's is list of date");
   }
 
   @Test

@@ -1,4 +1,4 @@
-package turntable.parquet;
+package turntable.parquet.page;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package turntable.table.format;
+package turntable.parquet.page;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,4 +1,4 @@
-package turntable.parquet;
+package turntable.parquet.page;
 
 import com.aayushatharva.brotli4j.Brotli4jLoader;
 import com.aayushatharva.brotli4j.decoder.BrotliInputStream;
@@ -12,45 +12,56 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.function.IntFunction;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import turntable.sql.SqlException;
 
 /** Decompresses pages. */
-final class Codecs {
+public final class Codecs {
   private Codecs() {}
 
-  static ByteBuffer expand(CompressionCodec codec, ByteBuffer packed, int size) {
+  public static ByteBuffer expand(CompressionCodec codec, ByteBuffer packed, int size) {
+    return expand(codec, packed, size, byte[]::new);
+  }
+
+  /** The result is in the argument's array, or at the start of the one that {@code room} gives. */
+  public static ByteBuffer expand(
+      CompressionCodec codec, ByteBuffer packed, int size, IntFunction<byte[]> room) {
+    if (codec == CompressionCodec.UNCOMPRESSED && packed.remaining() == size) {
+      return packed;
+    }
     byte[] in = packed.array();
     int start = packed.arrayOffset() + packed.position();
     int length = packed.remaining();
-    byte[] out = new byte[size];
+    byte[] out = room.apply(size);
     long written;
     try {
       written =
           size == 0
               ? 0
               : switch (codec) {
-                case UNCOMPRESSED -> {
-                  packed.get(out);
-                  yield length;
-                }
+                case UNCOMPRESSED -> length;
                 case SNAPPY ->
                     new SnappyNativeDecompressor().decompress(in, start, length, out, 0, size);
                 case ZSTD -> Zstd.decompressByteArray(out, 0, size, in, start, length);
                 case GZIP ->
-                    fill(new GZIPInputStream(new ByteArrayInputStream(in, start, length)), out);
+                    fill(
+                        new GZIPInputStream(new ByteArrayInputStream(in, start, length)),
+                        out,
+                        size);
                 case BROTLI -> {
                   Brotli4jLoader.ensureAvailability();
                   yield fill(
-                      new BrotliInputStream(new ByteArrayInputStream(in, start, length)), out);
+                      new BrotliInputStream(new ByteArrayInputStream(in, start, length)),
+                      out,
+                      size);
                 }
                 case LZ4_RAW ->
                     new Lz4NativeDecompressor().decompress(in, start, length, out, 0, size);
                 case LZ4 -> {
                   try {
-                    yield expandHadoopBlocks(packed.slice(), out);
+                    yield expandHadoopBlocks(packed.slice(), out, size);
                   } catch (MalformedInputException
                       | BufferUnderflowException
                       | IllegalArgumentException _) {
@@ -65,26 +76,26 @@ final class Codecs {
       written = -1;
     }
     if (written != size) {
-      throw Source.damaged("a page cannot be decompressed");
+      throw Damage.of("a page cannot be decompressed");
     }
-    return ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
+    return Packed.wrap(out, 0, size);
   }
 
   /** Reading on to the end makes the stream verify its own checksum. */
-  private static int fill(InputStream in, byte[] out) throws IOException {
+  private static int fill(InputStream in, byte[] out, int size) throws IOException {
     try (in) {
-      return in.readNBytes(out, 0, out.length) + (in.read() < 0 ? 0 : 1);
+      return in.readNBytes(out, 0, size) + (in.read() < 0 ? 0 : 1);
     }
   }
 
   /**
    * Each block has its expanded size, and then compressed parts that each follow their own size.
    */
-  private static int expandHadoopBlocks(ByteBuffer in, byte[] out) {
+  private static int expandHadoopBlocks(ByteBuffer in, byte[] out, int size) {
     int written = 0;
     while (in.hasRemaining()) {
       int block = in.getInt();
-      if (block < 0 || block > out.length - written) {
+      if (block < 0 || block > size - written) {
         throw new MalformedInputException(in.position());
       }
       for (int end = written + block; written < end; ) {
@@ -93,7 +104,7 @@ final class Codecs {
         in.position(in.position() + length);
         written +=
             new Lz4NativeDecompressor()
-                .decompress(in.array(), start, length, out, written, out.length - written);
+                .decompress(in.array(), start, length, out, written, size - written);
       }
     }
     return written;

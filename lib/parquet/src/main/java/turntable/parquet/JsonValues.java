@@ -1,0 +1,34 @@
+package turntable.parquet;
+
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.HexFormat;
+import turntable.sql.type.DateTimeText;
+import turntable.sql.type.Floats;
+import turntable.sql.type.Interval;
+import turntable.sql.type.IntervalStyle;
+import turntable.sql.type.Json;
+import turntable.sql.type.TypeKind;
+
+/** A file's values as {@code to_jsonb} gives them in UTC, so that no session's settings matter. */
+final class JsonValues {
+  private JsonValues() {}
+
+  static Json of(Object value, TypeKind kind) {
+    return switch (kind) {
+      case BOOL, INT2, INT4, INT8 -> new Json.Literal(value.toString());
+      case NUMERIC -> new Json.Literal(((BigDecimal) value).toPlainString());
+      case FLOAT4, FLOAT8 -> {
+        String text = Floats.toText((Double) value, kind);
+        yield Double.isFinite((Double) value)
+            ? Json.parse(text, TypeKind.JSONB)
+            : Json.string(text);
+      }
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          Json.string(DateTimeText.of((Long) value, kind, ZoneOffset.UTC, true));
+      case INTERVAL -> Json.string(IntervalStyle.POSTGRES.show((Interval) value));
+      case BYTEA -> Json.string("\\x" + HexFormat.of().formatHex((byte[]) value));
+      default -> Json.string(value.toString());
+    };
+  }
+}
