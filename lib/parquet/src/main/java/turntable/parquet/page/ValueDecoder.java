@@ -42,11 +42,6 @@ public interface ValueDecoder {
    */
   static ValueDecoder of(
       Encoding encoding, Type type, int fixedLength, ByteBuffer in, LongConsumer reserve) {
-    ValueDecoder library =
-        LibraryValues.ON ? LibraryValues.of(encoding, type, fixedLength, in) : null;
-    if (library != null) {
-      return library;
-    }
     boolean ofBytes = type == Type.BYTE_ARRAY || type == Type.FIXED_LEN_BYTE_ARRAY;
     return switch (encoding) {
       case PLAIN -> new PlainValues(type, fixedLength, in);
