@@ -18,7 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -78,14 +78,10 @@ class MigrationTest {
     sql = new Sql(cluster.connect());
     sql.run("SET turntable.result_cache = off");
     sql.createPayments("payments");
-    // In batches, since statements that are sent together share one deadline.
-    for (List<String> batch :
+    sql.run(
         IntStream.range(1, TABLES)
             .mapToObj(i -> "CREATE TABLE other_" + i + " (id int)")
-            .gather(Gatherers.windowFixed(20))
-            .toList()) {
-      sql.run(String.join(";", batch));
-    }
+            .collect(Collectors.joining(";")));
   }
 
   private Transport gated(Transport network) {

@@ -39,6 +39,10 @@ import turntable.system.ToleratesPauses;
 class GeneratedOnSparkTest {
   private static final int STATEMENTS = Integer.getInteger("turntable.spark.statements", 16);
   private static final int THREADS = Integer.getInteger("turntable.spark.threads", 2);
+
+  /** The largest table takes half a minute on Spark, with cores to spare. */
+  private static final int LARGE_LOAD_SECONDS = 300;
+
   private static final int WORKERS = Integer.getInteger("turntable.spark.workers", 0);
   private static final long SEED = Long.getLong("turntable.spark.seed", 1);
   private static final Set<String> NO_ANSWER = Set.of("57014", "40001");
@@ -106,7 +110,7 @@ class GeneratedOnSparkTest {
             if (large) {
               // Parallel workers would take an order away in PostgreSQL too.
               ThreeWays.require(ways.postgres(), "SET max_parallel_workers_per_gather = 0");
-              ways.load("large-tables.sql");
+              ways.load("large-tables.sql", LARGE_LOAD_SECONDS);
               ThreeWays.require(ways.postgres(), "ANALYZE big, lines, t, u");
             }
             for (String sql = written.poll(); sql != null; sql = written.poll()) {

@@ -80,9 +80,6 @@ final class ThreeWays implements AutoCloseable {
       Pattern.compile(
           "(?s)(?:WITH .*?[ (](?<!FOR ))?(?:INSERT INTO|UPDATE|DELETE FROM|MERGE INTO) (?:ONLY )?\"?(\\w+).*");
 
-  /** The largest table takes half a minute on Spark, with cores to spare. */
-  private static final int LOAD_SECONDS = 300;
-
   private final Connection postgres;
   private final Map<String, Connection> engines = new TreeMap<>();
   private final InProcess inProcess;
@@ -222,8 +219,12 @@ final class ThreeWays implements AutoCloseable {
   }
 
   void load(String fixture) throws IOException {
+    load(fixture, Answer.TIMEOUT_SECONDS);
+  }
+
+  void load(String fixture, int secondsEach) throws IOException {
     for (String sql : lines(fixture)) {
-      Result result = apply(sql, LOAD_SECONDS);
+      Result result = apply(sql, secondsEach);
       assertThat(result.states()).as(sql).containsOnly("");
     }
   }
