@@ -21,18 +21,37 @@ The same tester found a regression: two `EXISTS` that differed only in their sel
 Of 4,928 queries over such pairs, most with windows, 736 differed before and 384 do now. Sixteen of those had agreed by chance, where PostgreSQL splits a partition as below.
 At first this took the wrong one of two equal keys under `GROUP BY 2, ROLLUP (1)`. A wider comparison showed that, and it now takes the first in the select list.
 
-**Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called.
-A try bound such bodies in `KeyForms`. It mended 30 of the 56 pairs that differ among 169, but not nested or polymorphic calls. It also broke an upgrade: once the key replaces a query's only call, the proxy
-sends the query whole, and an engine of fd38b102 still finds the call and answers `0A000`. It was taken back. A fix needs the engines to be told which rules a read was bound by.
-Under `GROUP BY b, ROLLUP (b = true)`, PostgreSQL counts one row in a window's partition by `b` that has two. Here it is two.
-It sorts by the first of the two keys and then looks for changes in the other, so its answer depends on the order of its hash table. A window's plain argument `b` reads that first key too.
-A model tester of statements found that `s` and `s COLLATE "C"` are one key. `Groups` finds keys by their bound values, and those hold no collation.
-If a select list has a constant such as `1::bigint` twice, PostgreSQL takes only the named copy for the key, and here both are. A window can read the wrong one of two equal subqueries. A window over a constant key differs too. None of these has had an attempt.
-Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
+A model tester of the fixes compared 1,400 windows over two spellings of one key. Letting `PARTITION BY` read the key that it names mended 34 and broke 6, and 415 differed either way.
+
+## The second fix (`key-synonyms`)
+
+Each fix above had added a case to a lookup by bound value. These still differed: stored SQL functions, `COLLATE`, copies of a constant or a subquery, set-returning keys with subqueries, windows, and forms that need a column which is not grouped.
+So the lookup was replaced by PostgreSQL's own three steps, read from its source.
+
+| Step | Rule | Class |
+| --- | --- | --- |
+| Parser | A key is an entry of the select list: the first that is spelled like it. `COLLATE` counts, and whether a cast is written does not. So is a window's key. | `GroupKeys`, `KeySpellings` |
+| Planner | Only that entry is the key. All else is simplified, with the bodies of simple SQL functions, and reads the first key of each form. Constants and subqueries match nothing. | `Groups`, `KeyForms`, `StoredBodies`, `KeyCalls` |
+| Executor | A column that is not grouped comes from a row of the group. A window sorts by the first key of its key's form, and parts the rows wherever its own key changes. | `pg_first_row`, `GroupedWindows` |
+
+The six broken windows were a wrong guess about the parser: `v = 'a'` and `v::text = 'a'` are one key to it, and were two here.
+
+3,000 generated queries over ten families of spellings ran on both engines, half of them with windows. PostgreSQL ran each four times, with the rows in both orders and with hashing on and off.
+
+| | Differ, of 2,931 on which PostgreSQL agrees with itself | Differ, of the other 69 |
+| --- | --- | --- |
+| Before | 310 | 53 |
+| The three steps, with a window parted by both keys | 45 | 15 |
+| With runs numbered by two further windows, and a cast under its `COLLATE` | 25 | 15 |
+
+Parting by both keys was the simpler try. It broke a written case, because PostgreSQL joins neighbouring rows whose own key is equal.
+
+Of the last 25, 14 are queries that PostgreSQL rejects with `42803` and that get the standard's answer here, such as `b IS UNKNOWN` under the key `b IS NULL`. The check could compare forms too, but one lost mark would then refuse a good query.
+In the other 11 PostgreSQL's answer follows from its plan: which row of a group it has kept (9), or that it skips a window's sort, for a constant or after a single sorted rollup (2). No rule over the query gives those, so [the manual](../../../docs/sql.md) names them.
+
+**Upgrades.** An earlier try took bodies in and was taken back: once the key replaced a query's only call, the proxy sent the query whole, and an older engine still found the call.
+Now the plan holds both readings (`StoredBodies.either`), and `Pieces` picks the new one only under the third division. A stored view that relies on `s` and `s COLLATE "C"` being one key still binds.
 
 **Cost.** A query with grouping sets over expressions is restated twice as it is bound.
 
 **Test.** `cases/grouping-keys.txt`.
-
-A model tester of the fixes compared 1,400 windows over two spellings of one key. Letting `PARTITION BY` read the key that it names mended 34 and broke 6, and 415 differ either way.
-The change stays, since the old bug was the commoner. One of the six is an open case of `key-synonyms`.

@@ -10,6 +10,6 @@ Found by a model tester of clients.
 
 A model tester of that fix found two outer `WITH` queries taken for one. Only those defined inside the subqueries are now paired.
 
-**Open,** under `key-synonyms`: if such a call is only a part of an item, PostgreSQL 15 runs it again after the grouping. Here the key is read.
+If such a call is only a part of an item, PostgreSQL 15 runs it again after the grouping. [`KeyCalls` does so too](grouping-key-forms.md#the-second-fix-key-synonyms).
 
 **Test.** `cases/grouping-keys.txt`.

@@ -3,7 +3,7 @@ package turntable.sql.bind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -184,10 +184,11 @@ final class AggregateBinder {
     }
     List<Expr> arguments = scope.bind(form.arguments());
     Block block = owner(arguments, scope, "grouping operations");
-    UnaryOperator<Expr> formOf = scope.binding().forms()::of;
+    KeySpellings spellings = new KeySpellings(scope);
     for (Block.GroupingUse use : block.groupingUses) {
       if (use.arguments().equals(arguments)
-          && Exprs.map(use.arguments(), formOf).equals(Exprs.map(arguments, formOf))) {
+          && IntStream.range(0, arguments.size())
+              .allMatch(i -> spellings.areSame(use.arguments().get(i), arguments.get(i)))) {
         return new Expr.Reference(use.result());
       }
     }

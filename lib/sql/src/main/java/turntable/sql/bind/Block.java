@@ -2,10 +2,12 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.AggregateCall;
@@ -26,7 +28,10 @@ final class Block {
   /** A use of GROUPING, which stands in expressions as {@code result} until the keys are known. */
   record GroupingUse(Column result, List<Expr> arguments) {}
 
-  record WindowKey(List<Expr> partition, List<SortKey> order) {}
+  /** Under grouping sets, equal values may be other keys. {@code spellings} tells them apart. */
+  record WindowKey(List<Expr> partition, List<SortKey> order, List<List<Expr>> spellings) {}
+
+  boolean hasGroupingSets;
 
   /** For the id of each column that FROM makes, the name of its range. */
   final Map<Integer, String> inputs = new HashMap<>();
@@ -48,6 +53,8 @@ final class Block {
   /** Each subquery with what was written for it, in the order of binding. */
   private final List<Copies.Bound<Expr>> subqueries = new ArrayList<>();
 
+  private final IdentityHashMap<Expr, Expr> firstCopies = new IdentityHashMap<>(0);
+
   Expr noteSubquery(Expr bound, Object written, List<Plan> tested) {
     subqueries.add(
         new Copies.Bound<>(
@@ -56,17 +63,21 @@ final class Block {
   }
 
   /**
-   * Each binding of a subquery has columns of its own. Here the first that was written alike takes
-   * its place, so that the result can be compared.
+   * Each binding of a subquery has columns of its own. This is the first that was written alike, so
+   * that they can be compared; or null if the value is no subquery.
    */
-  Expr comparable(Expr value) {
+  @Nullable Expr firstCopyOf(Expr value) {
+    return subqueries.isEmpty() ? null : firstCopies.computeIfAbsent(value, this::findFirstCopy);
+  }
+
+  private @Nullable Expr findFirstCopy(Expr value) {
     return subqueries.stream()
         .filter(each -> each.value().equals(value))
         .limit(1)
         .flatMap(own -> subqueries.stream().filter(own::isCopyOf))
         .findFirst()
         .map(Copies.Bound::value)
-        .orElseGet(() -> Exprs.mapChildren(value, this::comparable));
+        .orElse(null);
   }
 
   void addInputs(String range, List<Column> columns) {

@@ -72,10 +72,13 @@ final class ExpressionBinder {
     Object outer = scope.binding().enter(expression);
     try {
       Expr value = dispatch(expression, scope);
-      return scope
-          .binding()
-          .collations()
-          .note(expression, value, scope.binding().slots()::inOlderView);
+      Collations collations = scope.binding().collations();
+      Derivation before = expression instanceof Collate ? collations.of(value) : null;
+      Expr noted = collations.note(expression, value, scope.binding().slots()::inOlderView);
+      if (before != null) {
+        scope.binding().forms().noteClause(noted, ((Collate) expression).collation(), before);
+      }
+      return noted;
     } catch (SqlException e) {
       throw e.at(expression.position());
     } finally {

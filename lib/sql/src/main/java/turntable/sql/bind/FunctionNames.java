@@ -28,6 +28,7 @@ public final class FunctionNames {
           "pg_field_array",
           "pg_field_json",
           "pg_field_text",
+          "pg_first_row",
           "pg_json_to_record",
           "pg_json_to_recordset",
           "pg_jsonb_to_record",

@@ -1,75 +1,59 @@
 package turntable.sql.bind;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.StatementLimits;
+import turntable.sql.bind.GroupKeys.Key;
+import turntable.sql.function.Functions;
+import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
-import turntable.sql.plan.SortKey;
-import turntable.sql.plan.WindowCall;
-import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
 
 /**
- * The keys and grouping sets of one query level. It restates the level's expressions over the
- * groups.
+ * Restates the expressions of one query level over its groups. As in PostgreSQL, an expression is
+ * checked as it was written, but under grouping sets it reads the keys that its {@linkplain
+ * KeyForms form} has.
  */
 final class Groups {
-  private static final int MAX_CUBE_UNITS = 12;
   private static final int MAX_KEYS_WITH_SETS = Long.SIZE - 1;
 
+  private final Query.Select select;
   private final SelectList list;
   private final Scope scope;
-  private final List<Plan.Assignment> keys = new ArrayList<>();
-  private final Map<Expr, Integer> keyIndexes = new HashMap<>();
-
-  /**
-   * The key of each item that GROUP BY names, where two equal items differ: in grouping sets, or if
-   * they are volatile.
-   */
-  private final Map<Integer, Integer> keysOfItems = new TreeMap<>();
-
-  /** By their {@linkplain Block#comparable comparable} forms. */
-  private final Map<Expr, Expr> keysWithSubqueries = new HashMap<>();
-
-  /** In grouping sets, the keys that have each {@linkplain KeyForms form}. */
-  private final Map<Expr, List<Integer>> keysOfForms = new HashMap<>();
-
-  private final boolean hasSets;
+  private final GroupKeys keys;
+  private final KeySpellings spellings;
   private final List<Set<Integer>> sets;
+  private final KeyCalls calls;
 
   /** Columns that a primary key among the keys determines. */
   private final Set<Column> determined = new LinkedHashSet<>();
 
+  private final Map<Column, Column> firstValues = new HashMap<>();
   private final @Nullable Column groupingId;
 
   Groups(Query.Select select, SelectList list, Scope scope) {
+    this.select = select;
     this.list = list;
     this.scope = scope;
-    hasSets = !select.groupBy().stream().allMatch(Query.GroupKeys.class::isInstance);
-    List<Set<Integer>> product = List.of(Set.of());
-    for (Query.Grouping grouping : select.groupBy()) {
-      product = cross(product, expand(grouping));
-    }
-    sets = new ArrayList<>(select.distinctGroups() ? new LinkedHashSet<>(product) : product);
+    keys = new GroupKeys(list, scope);
+    spellings = new KeySpellings(scope);
+    sets = new GroupingSets(keys::add).of(select);
+    calls = new KeyCalls(keys.computed().stream().map(Plan.Assignment::value).toList(), scope);
     groupingId = sets.size() > 1 ? scope.binding().column("grouping_id", SqlType.INT8) : null;
     for (Block.KeyedTable table : scope.block().keyedTables) {
       if (Exprs.references(table.key()).stream().allMatch(this::isInEverySet)) {
@@ -79,265 +63,48 @@ final class Groups {
   }
 
   private boolean isInEverySet(Expr value) {
-    return keyIndexes.containsKey(value)
-        && sets.stream().allMatch(set -> set.contains(keyIndexes.get(value)));
+    return keys.withValueOf(value).stream()
+        .anyMatch(key -> sets.stream().allMatch(set -> set.contains(key.number())));
   }
 
-  private List<Set<Integer>> expand(Query.Grouping grouping) {
-    return switch (grouping) {
-      case Query.GroupKeys unit ->
-          List.of(unit.keys().stream().map(this::key).collect(Collectors.toSet()));
-      case Query.GroupingSets(var members) ->
-          limited(
-              members.stream()
-                  .flatMap(member -> expand(member).stream())
-                  .limit(StatementLimits.MAX_GROUPING_SETS + 1)
-                  .toList());
-      case Query.Rollup(var units) -> {
-        List<Set<Integer>> prefixes = new ArrayList<>(List.of(Set.of()));
-        units.forEach(unit ->
-            limited(prefixes).add(cross(List.of(prefixes.getLast()), expand(unit)).getFirst()));
-        yield prefixes.reversed();
-      }
-      case Query.Cube(var units) -> {
-        if (units.size() > MAX_CUBE_UNITS) {
-          throw new SqlException(
-              SqlState.TOO_MANY_COLUMNS, "CUBE is limited to " + MAX_CUBE_UNITS + " elements");
-        }
-        List<Set<Integer>> subsets = List.of(Set.of());
-        for (Query.GroupKeys unit : units) {
-          subsets = cross(subsets, List.of(expand(unit).getFirst(), Set.of()));
-        }
-        yield subsets;
-      }
-    };
+  GroupKeys keys() {
+    return keys;
   }
 
-  private static List<Set<Integer>> cross(List<Set<Integer>> left, List<Set<Integer>> right) {
-    List<Set<Integer>> product = new ArrayList<>();
-    for (Set<Integer> one : left) {
-      for (Set<Integer> other : right) {
-        Set<Integer> both = new TreeSet<>(one);
-        both.addAll(other);
-        product.add(both);
-        limited(product);
-      }
-    }
-    return product;
+  /** The set-returning calls that run before the grouping. */
+  List<Plan.FunctionScan> callsInKeys() {
+    return calls.all();
   }
 
-  private static List<Set<Integer>> limited(List<Set<Integer>> sets) {
-    if (sets.size() > StatementLimits.MAX_GROUPING_SETS) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "too many grouping sets present (maximum " + StatementLimits.MAX_GROUPING_SETS + ")");
-    }
-    return sets;
+  /** Those that run again after it. To be asked once every expression is restated. */
+  List<Plan> repeatedCalls() {
+    return calls.copies(this::unchecked);
   }
 
-  /** In GROUP BY, unlike ORDER BY, an input column's name comes before an output column's. */
-  private int key(Expression written) {
-    boolean input =
-        written instanceof Expression.ColumnName(var parts, var position)
-            && parts.size() == 1
-            && scope.local(parts.getFirst(), position) != null;
-    int item = input ? -1 : list.byNameOrNumber(written, "GROUP BY");
-    Expr value =
-        item >= 0
-            ? list.key(item, false)
-            : Coercions.comparable(scope.binding(), scope.in(Clause.GROUP_BY).bind(written), false);
-    List<Expr> inputs = new ArrayList<>(List.of(value));
-    SetFunctions.readBy(inputs, scope.block()).forEach(call -> inputs.addAll(call.arguments()));
-    if (inputs.stream().anyMatch(scope.block()::hasAggregate)) {
-      throw Clause.GROUP_BY.forbids(
-          "aggregate functions", SqlState.GROUPING_ERROR, written.position());
-    }
-    if (inputs.stream().anyMatch(scope.block()::hasWindow)) {
-      throw Clause.GROUP_BY.forbids(
-          "window functions", SqlState.WINDOWING_ERROR, written.position());
-    }
-
-    boolean byItem = hasSets || scope.binding().isVolatile(value);
-    int listed = item >= 0 || !byItem ? item : itemLike(value);
-    return listed < 0 || !byItem
-        ? key(value)
-        : keysOfItems.computeIfAbsent(
-            listed, _ -> keyIndexes.containsKey(value) ? addKey(value) : key(value));
-  }
-
-  private int itemLike(Expr value) {
-    List<Expr> items = Field.values(list.items());
-    boolean hasSubquery = Exprs.any(value, node -> Exprs.subquery(node) != null);
-    Block block = scope.block();
-    return IntStream.range(0, items.size())
-        .filter(i ->
-            hasSubquery
-                ? block.comparable(items.get(i)).equals(block.comparable(value))
-                : items.get(i).equals(value)
-                    && (!hasSets || form(items.get(i)).equals(form(value))))
-        .findFirst()
-        .orElse(-1);
-  }
-
-  private Expr form(Expr value) {
-    return scope.binding().forms().of(value);
-  }
-
-  private int key(Expr value) {
-    if (!hasSets || !keyIndexes.containsKey(value)) {
-      return keyIndexes.computeIfAbsent(value, this::addKey);
-    }
-    Integer known = keyWrittenAs(value);
-    return known != null ? known : addKey(value);
-  }
-
-  /** The first key that has both this value and its form. */
-  private @Nullable Integer keyWrittenAs(Expr value) {
-    if (!hasSets) {
-      return null;
-    }
-    return keysOfForms.getOrDefault(form(value), List.of()).stream()
-        .filter(key -> key.equals(keyIndexes.get(value)) || keys.get(key).value().equals(value))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private int addKey(Expr value) {
-    if (keys.size() >= StatementLimits.MAX_COLUMNS) {
-      throw new SqlException(
-          SqlState.TOO_MANY_COLUMNS,
-          "GROUP BY can have at most " + StatementLimits.MAX_COLUMNS + " keys");
-    }
-    if (Exprs.any(value, node -> Exprs.subquery(node) != null)) {
-      keysWithSubqueries.putIfAbsent(scope.block().comparable(value), value);
-    }
-    if (hasSets) {
-      keysOfForms.computeIfAbsent(form(value), _ -> new ArrayList<>()).add(keys.size());
-    }
-    keys.add(
-        scope
-            .binding()
-            .assignment(
-                value instanceof Expr.Reference(var column) ? column.name() : "key",
-                // Under the first rules, the check of a unique index leaves out its keys' COLLATE.
-                scope.binding().slots().namespace().hasFirstRules()
-                    ? value
-                    : Collations.comparedUnder(scope.binding().collations().of(value), value)));
-    return keys.size() - 1;
-  }
-
-  /** Restates the select list over the groups. */
   void restateItems() {
     for (int i = 0; i < list.items().size(); i++) {
       Field item = list.items().get(i);
-      Integer own = keysOfItems.get(i);
-      Expr value =
-          own == null
-              ? byForm(item.value(), item(item.value()))
-              : new Expr.Reference(keys.get(own).column());
+      Key own = keys.ofItem(i);
+      Expr value = own != null ? own.read() : over(item.value());
       list.items()
           .set(i, new Field(item.name(), scope.binding().collations().like(item.value(), value)));
     }
   }
 
-  List<Expr> keyValues() {
-    return keys.stream().map(Plan.Assignment::value).toList();
-  }
-
-  /** A whole item of the select list is a key even if it is a constant. */
-  private Expr item(Expr value) {
-    // Of several keys with this value, PostgreSQL reads the first in the select list.
-    Integer index =
-        keysOfItems.values().stream()
-            .filter(key -> keys.get(key).value().equals(value))
-            .findFirst()
-            .orElse(keyIndexes.get(value));
-    return index != null ? new Expr.Reference(keys.get(index).column()) : asBound(value);
-  }
-
   Expr over(Expr value) {
-    return value instanceof Expr.Reference ? asBound(value) : byForm(value, asBound(value));
-  }
-
-  /** A whole key of a window is a grouping key even if it holds a subquery, or folds away. */
-  Plan.Window windowOver(Plan.Window window) {
-    boolean byDistance =
-        window.calls().stream()
-            .map(WindowCall::frame)
-            .anyMatch(frame -> frame.start().limit() != null || frame.end().limit() != null);
-    List<Expr> whole = new ArrayList<>(window.partition());
-    for (SortKey key : window.order()) {
-      whole.add(key.value());
-      // The binder may have widened it.
-      if (byDistance
-          && key.value() instanceof Expr.Call call
-          && call.function().name().equals("cast")) {
-        whole.addAll(call.arguments());
-      }
+    Expr asWritten = asWritten(value);
+    if (calls.needRepeatingIn(value)) {
+      return unchecked(value);
     }
-    whole.removeIf(value -> !keysWithSubqueries.containsValue(asKey(value)) && !foldsAway(value));
-    Plan.Window restated =
-        (Plan.Window) Plans.mapExpressions(window, value -> over(withKeysFor(whole, value)));
-    List<Expr> partition = new ArrayList<>(restated.partition());
-    for (int i = 0; i < partition.size(); i++) {
-      Expr named = keyNamedBy(window.partition().get(i));
-      if (named != null) {
-        partition.set(i, named);
-      }
+    if (groupingId == null || keys.areOnlyColumns()) {
+      return asWritten;
     }
-    return new Plan.Window(restated.input(), partition, restated.order(), restated.calls());
-  }
-
-  /** Of several keys with one form, a window's rows are parted by the one that it spells. */
-  private @Nullable Expr keyNamedBy(Expr value) {
-    Integer named = Exprs.children(value).isEmpty() ? null : keyWrittenAs(value);
-    if (named == null) {
-      return null;
+    KeyForms forms = scope.binding().forms();
+    Expr restated = overForm(forms.of(value));
+    if (reads(restated).equals(reads(asWritten))) {
+      return asWritten;
     }
-    return firstListed(
-        keysOfForms.getOrDefault(form(value), List.of()).stream()
-            .filter(key -> keys.get(key).value().equals(keys.get(named).value()))
-            .toList());
-  }
-
-  private boolean foldsAway(Expr key) {
-    return groupingId != null
-        && keyIndexes.containsKey(key)
-        && !Exprs.children(key).isEmpty()
-        && Exprs.children(KeyForms.unwrapped(form(key))).isEmpty();
-  }
-
-  private Expr withKeysFor(List<Expr> whole, Expr value) {
-    if (whole.contains(value)) {
-      return item(asKey(value));
-    }
-    return Exprs.any(value, whole::contains)
-        ? Exprs.mapChildren(value, part -> withKeysFor(whole, part))
-        : value;
-  }
-
-  /**
-   * Restates a value's form, if that reads other keys than the value does as it was bound. A form
-   * may need a column that is not grouped, and then only the bound value has a meaning.
-   */
-  private Expr byForm(Expr value, Expr asBound) {
-    if (groupingId == null
-        || keyIndexes.keySet().stream().allMatch(Expr.Reference.class::isInstance)) {
-      return asBound;
-    }
-    try {
-      Expr restated = overForm(form(value));
-      return reads(restated).equals(reads(asBound))
-              || value instanceof Expr.Constant
-              || value instanceof Expr.Parameter
-          ? asBound
-          : restated;
-    } catch (SqlException error) {
-      if (error.state() != SqlState.GROUPING_ERROR) {
-        throw error;
-      }
-      return asBound;
-    }
+    return forms.hasStoredBodies() ? StoredBodies.either(restated, asWritten) : restated;
   }
 
   private static List<Column> reads(Expr value) {
@@ -347,61 +114,124 @@ final class Groups {
   }
 
   private Expr overForm(Expr part) {
-    if (part instanceof Expr.Constant
-        || part instanceof Expr.Parameter
-        || (part instanceof Expr.Reference && !keysOfForms.containsKey(part))) {
-      return asBound(part);
+    if (part instanceof Expr.Constant || part instanceof Expr.Parameter) {
+      return part;
     }
-    List<Integer> alike = keysOfForms.get(part);
-    if (alike == null) {
-      return overParts(KeyForms.unwrapped(part), this::overForm);
+    Key key = keys.withForm(part);
+    if (key != null) {
+      return key.read();
     }
-    return firstListed(alike);
+    Expr collated = KeyForms.operandOfClause(part);
+    if (collated != null) {
+      return overForm(collated);
+    }
+    return part instanceof Expr.Reference(var column)
+        ? inFirstRow(column)
+        : overParts(KeyForms.unwrapped(part), this::overForm);
   }
 
-  private Expr firstListed(List<Integer> alike) {
-    int key =
-        keysOfItems.values().stream().filter(alike::contains).findFirst().orElse(alike.getFirst());
-    return new Expr.Reference(keys.get(key).column());
+  /** For a value that has passed the check, and may since read other columns. */
+  private Expr unchecked(Expr written) {
+    Expr value = calls.withRepeats(written);
+    if (groupingId != null) {
+      return overForm(scope.binding().forms().of(value));
+    }
+    Key key = Exprs.any(value, node -> Exprs.subquery(node) != null) ? null : spelledBy(value);
+    if (key != null && !(value instanceof Expr.Constant)) {
+      return key.read();
+    }
+    return value instanceof Expr.Reference(var column)
+        ? inFirstRow(column)
+        : overParts(value, this::unchecked);
   }
 
-  private Expr asBound(Expr value) {
+  /** PostgreSQL reads a column that is not grouped from one of the group's rows. */
+  private Expr inFirstRow(Column column) {
+    if (calls.sourceOf(column) != null) {
+      return calls.repeated(column);
+    }
+    if (!scope.block().isInput(column)) {
+      return new Expr.Reference(column);
+    }
+    return new Expr.Reference(firstValues.computeIfAbsent(column, this::addFirstValue));
+  }
+
+  private Column addFirstValue(Column column) {
+    Expr value = new Expr.Reference(column);
+    Column first = scope.binding().column(column.name(), value);
+    scope
+        .block()
+        .aggregates
+        .add(
+            new AggregateCall(
+                first,
+                Functions.aggregate("pg_first_row", List.of(column.type())),
+                List.of(value),
+                false,
+                null,
+                List.of()));
+    return first;
+  }
+
+  private Expr asWritten(Expr value) {
     if (value instanceof Expr.Constant || value instanceof Expr.Parameter) {
       return value;
     }
-    if (value instanceof Expr.Reference(var column)) {
-      return over(column);
+    Key key = spelledBy(value);
+    if (key != null) {
+      return key.read();
     }
-    Expr alike = asKey(value);
-    return keyIndexes.containsKey(alike) ? item(alike) : overParts(value, this::asBound);
+    try {
+      return switch (value) {
+        case Expr.Reference(var column) -> ungrouped(column);
+        case Expr.Compare _, Expr.InList _ -> overParts(value, this::asCompared);
+        default -> overParts(value, this::asWritten);
+      };
+    } catch (SqlException error) {
+      return underOtherCollation(value, error).read();
+    }
   }
 
-  private Expr overParts(Expr value, UnaryOperator<Expr> restate) {
+  /** The cast that PostgreSQL puts on a compared varchar may be a key. */
+  private Expr asCompared(Expr operand) {
+    Expr cast = keys.areOnlyColumns() ? operand : scope.binding().forms().asCompared(operand);
+    return asWritten(spelledBy(cast) == null ? operand : cast);
+  }
+
+  private @Nullable Key spelledBy(Expr value) {
+    return keys.withValueOf(value).stream()
+        .filter(key -> spellings.isOrCollates(value, key.value()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Earlier releases took such a key for the value, and stored views may rely on that. */
+  private Key underOtherCollation(Expr value, SqlException error) {
+    Key key = keys.withValueOf(value).stream().findFirst().orElseThrow(() -> error);
+    ClientText.reject(select, () -> error);
+    return key;
+  }
+
+  private static Expr overParts(Expr value, UnaryOperator<Expr> restate) {
     return Exprs.mapSubquery(
         Exprs.mapChildren(value, restate),
         query ->
             Plans.rewriteExpressions(
-                query, node -> node instanceof Expr.Reference(var column) ? over(column) : node));
+                query, node -> node instanceof Expr.Reference ? restate.apply(node) : node));
   }
 
-  /**
-   * The key that differs from a value only in the bindings of its subqueries, or else the value.
-   */
-  private Expr asKey(Expr value) {
-    return keysWithSubqueries.isEmpty() || keyIndexes.containsKey(value)
-        ? value
-        : keysWithSubqueries.getOrDefault(scope.block().comparable(value), value);
-  }
-
-  private Expr over(Column column) {
-    Expr reference = new Expr.Reference(column);
-    if (determined.contains(column) && !keyIndexes.containsKey(reference)) {
-      scope.binding().slots().note(found -> found.determine(column));
-      int index = key(reference);
-      sets.forEach(set -> set.add(index));
+  private Expr ungrouped(Column column) {
+    Plan.FunctionScan call = calls.sourceOf(column);
+    if (call != null) {
+      call.arguments().forEach(this::asWritten);
+      return calls.repeated(column);
     }
-    if (keyIndexes.containsKey(reference)) {
-      return item(reference);
+    Expr reference = new Expr.Reference(column);
+    if (determined.contains(column)) {
+      scope.binding().slots().note(found -> found.determine(column));
+      Key key = keys.add(reference, -1);
+      sets.forEach(set -> set.add(key.number()));
+      return key.read();
     }
     if (scope.block().isInput(column)) {
       throw new SqlException(
@@ -417,7 +247,7 @@ final class Groups {
 
   /** To be called last, since restating an expression can add keys. */
   Plan aggregate(Plan input) {
-    if (groupingId != null && keys.size() > MAX_KEYS_WITH_SETS) {
+    if (groupingId != null && keys.computed().size() > MAX_KEYS_WITH_SETS) {
       throw SqlException.unsupported(
           "using grouping sets with more than " + MAX_KEYS_WITH_SETS + " keys");
     }
@@ -428,7 +258,8 @@ final class Groups {
             .binding()
             .hoisting()
             .aggregate(
-                new Plan.Aggregate(input, keys, indexes, scope.block().aggregates, groupingId));
+                new Plan.Aggregate(
+                    input, keys.computed(), indexes, scope.block().aggregates, groupingId));
     if (scope.block().groupingUses.isEmpty()) {
       return plan;
     }
@@ -440,18 +271,24 @@ final class Groups {
     return new Plan.Project(plan, columns);
   }
 
+  private Key askedFor(Expr value) {
+    SqlException error =
+        new SqlException(
+            SqlState.GROUPING_ERROR,
+            "arguments to GROUPING must be grouping expressions of the associated query level");
+    List<Key> alike =
+        keys.withValueOf(value).stream().sorted(Comparator.comparingInt(Key::number)).toList();
+    return Stream.concat(
+            alike.stream().filter(key -> spellings.areSame(key.value(), value)),
+            alike.stream()
+                .filter(key -> spellings.collated(key.value()).equals(spellings.collated(value))))
+        .findFirst()
+        .orElseGet(() -> underOtherCollation(value, error));
+  }
+
   private Expr grouping(List<Expr> written) {
-    List<Expr> arguments = Exprs.map(written, this::asKey);
-    if (!keyIndexes.keySet().containsAll(arguments)) {
-      throw new SqlException(
-          SqlState.GROUPING_ERROR,
-          "arguments to GROUPING must be grouping expressions of the associated query level");
-    }
-    List<Integer> asked =
-        arguments.stream()
-            .map(value -> requireNonNullElse(keyWrittenAs(value), keyIndexes.get(value)))
-            .toList();
-    List<Integer> all = IntStream.range(0, keys.size()).boxed().toList();
+    List<Integer> asked = written.stream().map(value -> askedFor(value).number()).toList();
+    List<Integer> all = IntStream.range(0, keys.computed().size()).boxed().toList();
     List<Expr.When> branches = new ArrayList<>();
     for (Set<Integer> set : new LinkedHashSet<>(sets)) {
       if (groupingId != null && leftOut(asked, set) != 0) {

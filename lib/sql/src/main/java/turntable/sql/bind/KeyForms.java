@@ -3,9 +3,11 @@ package turntable.sql.bind;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
@@ -14,6 +16,7 @@ import turntable.sql.plan.Folding;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /**
  * Under grouping sets, a part of an expression that equals a key is NULL in the sets without that
@@ -22,6 +25,7 @@ import turntable.sql.type.TypeKind;
  */
 final class KeyForms {
   private static final ScalarFunction.Body OWN = (arguments, _) -> arguments[0];
+  private static final ScalarFunction.Body COLLATE = (arguments, _) -> arguments[0];
   private static final Pattern MATCHING = Pattern.compile("!?~~?\\*?");
 
   private enum Mark {
@@ -31,13 +35,65 @@ final class KeyForms {
     NARROW_ARRAY
   }
 
+  /** A COLLATE clause. PostgreSQL's planner drops one that changes nothing. */
+  private record Stated(String collation, boolean changes) {}
+
   private final Binding binding;
+  private final StoredBodies stored;
+  private final IdentityHashMap<Expr, Stated> clauses = new IdentityHashMap<>(0);
+
+  /** While a stored function's body is taken in, the form of each parameter's argument. */
+  private Map<Expr, Expr> arguments = Map.of();
+
   private final BuiltInBodies inlined;
   private final IdentityHashMap<Expr, Mark> marks = new IdentityHashMap<>(0);
 
   KeyForms(Binding binding) {
     this.binding = binding;
     this.inlined = new BuiltInBodies(binding);
+    this.stored = new StoredBodies(binding);
+  }
+
+  /** Notes a COLLATE clause on a value that had this collation before. */
+  void noteClause(Expr value, String collation, Derivation before) {
+    clauses.put(
+        value, new Stated(collation, !Derivation.implicit(collation).equals(before.outside())));
+  }
+
+  /** Puts the COLLATE clause of a value, if it has one, on something that stands for it. */
+  Expr withClauseOf(Expr value, Expr standIn) {
+    Stated clause = clauseOf(value);
+    return clause == null ? standIn : marked(clause.collation(), COLLATE, standIn);
+  }
+
+  private @Nullable Stated clauseOf(Expr value) {
+    Stated own = clauses.get(value);
+    return own == null && liftsClause(value) ? clauseOf(Exprs.children(value).getFirst()) : own;
+  }
+
+  /** PostgreSQL puts a cast under its operand's COLLATE clause. */
+  static boolean liftsClause(Expr value) {
+    return value instanceof Expr.Call call
+        && call.function().name().equals("cast")
+        && Types.category(call.type().element()) == 'S';
+  }
+
+  /** A form without a collation or a cast to text on top, neither of which a sort looks at. */
+  static Expr unlabelled(Expr form) {
+    Expr collated = operandOfClause(form);
+    return KeySpellings.withoutCastToText(collated == null ? form : unwrapped(collated));
+  }
+
+  /** Null unless this part of a form is a COLLATE clause. */
+  static @Nullable Expr operandOfClause(Expr part) {
+    return part instanceof Expr.Call(var function, var operands) && function.body().equals(COLLATE)
+        ? operands.getFirst()
+        : null;
+  }
+
+  /** Whether some form holds the body of a stored function. */
+  boolean hasStoredBodies() {
+    return stored.anyTakenIn();
   }
 
   /** Notes that PostgreSQL has no such node in this place, though it has the operands. */
@@ -80,20 +136,51 @@ final class KeyForms {
   }
 
   private static Expr wrapped(Expr node) {
+    return marked("the binder's own", OWN, node);
+  }
+
+  private static Expr marked(String name, ScalarFunction.Body kind, Expr node) {
     return new Expr.Call(
         new ScalarFunction(
-            "the binder's own",
+            name,
             List.of(node.type()),
             node.type(),
             ScalarFunction.Volatility.IMMUTABLE,
             false,
             ScalarFunction.Intrinsic.NONE,
-            OWN),
+            kind),
         List.of(node));
   }
 
   Expr of(Expr value) {
-    Expr node = Exprs.mapChildren(value, this::of);
+    Expr form = belowClause(value);
+    Stated clause = clauseOf(value);
+    return clause == null || !clause.changes() || form instanceof Expr.Constant
+        ? form
+        : withClauseOf(value, asOneLabel(form));
+  }
+
+  /** That of a stored function's body, given the forms of its parameters. */
+  Expr of(Expr body, Map<Expr, Expr> given) {
+    Map<Expr, Expr> outer = arguments;
+    arguments = given;
+    try {
+      return of(body);
+    } finally {
+      arguments = outer;
+    }
+  }
+
+  /** PostgreSQL has one node for a collation and a cast to text, whichever comes first. */
+  private static Expr asOneLabel(Expr form) {
+    return KeySpellings.withoutCastToText(form).equals(form) ? form : wrapped(form);
+  }
+
+  private Expr belowClause(Expr value) {
+    if (value instanceof Expr.Reference) {
+      return arguments.getOrDefault(value, value);
+    }
+    Expr node = Exprs.mapChildren(value, liftsClause(value) ? this::belowClause : this::of);
     Mark mark = marks.get(value);
     if (mark != Mark.CASE_TEST && (node instanceof Expr.Compare || node instanceof Expr.InList)) {
       node = Exprs.mapChildren(node, this::asCompared);
@@ -131,12 +218,19 @@ final class KeyForms {
       }
       case Expr.InList list when mark == Mark.NARROW_ARRAY -> wrapped(list);
       case Expr.InList list when mark == Mark.LIST -> oneByOne(list);
-      case Expr.Call call when !(call.function().body() instanceof RoutineCall) -> call(call);
+      case Expr.Call call when call.function().body() instanceof RoutineCall routine ->
+          stored.of(call, routine);
+      case Expr.Call call -> call(call);
       default -> node;
     };
   }
 
-  private Expr asCompared(Expr operand) {
+  Expr asCompared(Expr operand) {
+    Expr collated = operandOfClause(operand);
+    if (collated != null && collated.type().kind() == TypeKind.VARCHAR) {
+      return marked(
+          ((Expr.Call) operand).function().name(), COLLATE, asOneLabel(asCompared(collated)));
+    }
     return operand.type().kind() == TypeKind.VARCHAR && !operand.type().array()
         ? inlined.cast(operand, SqlType.TEXT)
         : operand;

@@ -118,7 +118,8 @@ public record Pieces(
     return sent.size() - 1;
   }
 
-  public static Pieces of(BoundStatement statement, Division division) {
+  public static Pieces of(BoundStatement bound, Division division) {
+    BoundStatement statement = StoredBodies.chosenIn(bound, division.isThird());
     if (division == Division.FIRST) {
       return new Maker(statement, division).make();
     }

@@ -11,11 +11,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.parse.Parser;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Nodes;
@@ -78,6 +80,26 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
 
   /** Resolves a routine's query. {@code inputs} has a column for each parameter. */
   public Resolved body(Query written, Relation inputs) {
+    Bound<Query> bound =
+        bind(
+            RangeIds.numbered(overInputs(written, inputs), false),
+            (tree, root) -> QueryBinder.bind(tree, root.overRowOf(inputs)));
+    Query query = resolved(bound);
+    return new Resolved(query, bound.found().dependencies());
+  }
+
+  /** The one query of a routine in SQL, over the row of its inputs; or null if it has others. */
+  static @Nullable Query queryOf(Routine routine, Relation inputs) {
+    if (routine.parsed() != null) {
+      return routine.parsed().view().query().query();
+    }
+    var statements = Parser.parse(routine.body());
+    return statements.size() == 1 && statements.getFirst().tree() instanceof Query written
+        ? overInputs(written, inputs)
+        : null;
+  }
+
+  private static Query overInputs(Query written, Relation inputs) {
     Query named =
         Nodes.map(
             written,
@@ -89,12 +111,7 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
               }
               return Expression.ColumnId.own(parameter.number());
             });
-    Bound<Query> bound =
-        bind(
-            RangeIds.numbered(withFieldsOf(inputs, named), false),
-            (tree, root) -> QueryBinder.bind(tree, root.overRowOf(inputs)));
-    Query query = resolved(bound);
-    return new Resolved(query, bound.found().dependencies());
+    return withFieldsOf(inputs, named);
   }
 
   /** In {@code r.x}, r is an input that is a row, unless a table has that name. */

@@ -123,13 +123,18 @@ public final class RoutineTypes {
 
   /** The row whose columns a {@link Routine.Parsed} body names. */
   public static Relation inputsAsRow(String name, Routine routine, Namespace namespace) {
+    return inputsAsRow(
+        name, routine, routine.signature().stream().map(type -> resolve(type, namespace)).toList());
+  }
+
+  static Relation inputsAsRow(String name, Routine routine, List<SqlType> types) {
     List<Definition.TableColumn> columns = new ArrayList<>();
     for (Routine.Parameter input : routine.inputs()) {
       columns.add(
           new Definition.TableColumn(
               columns.size() + 1,
               input.name(),
-              resolve(input.type(), namespace),
+              types.get(columns.size()),
               false,
               null,
               Definition.Identity.NONE,

@@ -36,6 +36,7 @@ final class SelectBinder {
   /** {@code carried} holds the columns that a locking read needs after the select list's own. */
   Plan bind(List<Field> carried) {
     Block block = scope.block();
+    block.hasGroupingSets = GroupingSets.areIn(select);
     scope.binding().collations().leave(from);
     WindowBinder.define(select.windows(), scope);
     SelectList list = SelectList.bind(select.items(), scope);
@@ -48,8 +49,7 @@ final class SelectBinder {
     Ordering ordering = new Ordering(query, select.distinct(), select.distinctOn(), list, scope);
     Groups groups = isGrouped() ? new Groups(select, list, scope) : null;
     // A set-returning function in a key runs before the grouping, and any other after the windows.
-    List<Plan.FunctionScan> early =
-        groups == null ? List.of() : SetFunctions.readBy(groups.keyValues(), block);
+    List<Plan.FunctionScan> early = groups == null ? List.of() : groups.callsInKeys();
     list.separateRepeatedCalls(early);
     early.forEach(scan -> block.addInputs(scan.function().name(), scan.output()));
     UnaryOperator<Expr> regroup = groups == null ? UnaryOperator.identity() : groups::over;
@@ -58,18 +58,20 @@ final class SelectBinder {
     }
     Expr groupFilter = having == null ? null : regroup.apply(having);
     List<Plan.Window> windows = new ArrayList<>();
-    block.windows.forEach(
-        (key, calls) -> windows.add(new Plan.Window(from, key.partition(), key.order(), calls)));
-    if (groups != null) {
-      windows.replaceAll(groups::windowOver);
-    }
-    List<Plan> late =
-        block.setFunctions.stream()
-            .filter(scan -> !early.contains(scan))
-            .map(scan -> Plans.mapExpressions(scan, regroup))
-            .toList();
+    block.windows.forEach((key, calls) -> {
+      Plan.Window window = new Plan.Window(from, key.partition(), key.order(), calls);
+      windows.addAll(
+          groups == null
+              ? List.of(window)
+              : new GroupedWindows(groups, scope.binding()).over(window));
+    });
+    List<Plan> late = new ArrayList<>();
+    block.setFunctions.stream()
+        .filter(scan -> !early.contains(scan))
+        .forEach(scan -> late.add(Plans.mapExpressions(scan, regroup)));
 
     if (groups != null) {
+      late.addAll(groups.repeatedCalls());
       plan = groups.aggregate(SetFunctions.expand(plan, early, scope.binding()));
     }
     if (groupFilter != null) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -211,7 +212,7 @@ final class SelectList {
       return index;
     }
     Expr value = scope.bind(entry);
-    index = Field.values(items).indexOf(value);
+    index = indexOf(value);
     // An equal item cannot be the key if it lacks the collation that the entry may state.
     if (index >= 0 && !scope.binding().collations().of(items.get(index).value()).isKnown()) {
       index = -1;
@@ -221,6 +222,18 @@ final class SelectList {
       noteSpelling(items.size() - 1, entry);
     }
     return index >= 0 ? index : items.size() - 1;
+  }
+
+  /** Under grouping sets, an equal value that is spelled otherwise may be another key. */
+  private int indexOf(Expr value) {
+    KeySpellings keys = new KeySpellings(scope);
+    return IntStream.range(0, items.size())
+        .filter(i ->
+            scope.block().hasGroupingSets
+                ? keys.areSame(items.get(i).value(), value)
+                : items.get(i).value().equals(value))
+        .findFirst()
+        .orElse(-1);
   }
 
   /** The item that a bare name, a number or a repeated subquery stands for, or -1. */

@@ -53,7 +53,7 @@ final class SetFunctions {
   private static Plan.FunctionScan firstLike(FunctionCall call, Scope scope) {
     Binding binding = scope.binding();
     int before = binding.testedCount();
-    Plan.FunctionScan made = scan(CallBinder.name(call), arguments(call, scope), binding);
+    Plan.FunctionScan made = scan(call, scope);
     if (!Plans.anyExpression(made, node -> Exprs.subquery(node) != null)) {
       return made;
     }
@@ -185,6 +185,10 @@ final class SetFunctions {
             .filter(call -> !Collections.disjoint(Plans.freeColumns(call), pending))
             .toList(),
         binding);
+  }
+
+  static Plan.FunctionScan scan(FunctionCall call, Scope scope) {
+    return scan(CallBinder.name(call), arguments(call, scope), scope.binding());
   }
 
   static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {

@@ -51,6 +51,7 @@ final class Slots {
 
   private boolean inDefault;
   private boolean inCheck;
+  private boolean inBody;
 
   Slots(Namespace namespace) {
     this.namespace = namespace;
@@ -132,11 +133,15 @@ final class Slots {
 
   /** A stored tree has no positions, and names its routines by id. */
   boolean mayBeRoutine(QualifiedName function) {
-    return !inView() && (function.position() != 0 || resolution != null);
+    return !inView() && (function.position() != 0 || resolution != null || inBody);
   }
 
   void report(Resolution found) {
     resolution = found;
+  }
+
+  boolean isResolving() {
+    return resolution != null;
   }
 
   /** Does nothing unless the syntax at hand is being resolved for a definition. */
@@ -210,6 +215,19 @@ final class Slots {
     T bound = query.get();
     openViews.removeLast();
     return bound;
+  }
+
+  /** Binds the body of a function, which means the same wherever it is called. */
+  <T> T asBody(Supplier<T> body) {
+    List<Relation> open = List.copyOf(openViews);
+    openViews.clear();
+    inBody = true;
+    try {
+      return body.get();
+    } finally {
+      inBody = false;
+      openViews.addAll(open);
+    }
   }
 
   /** The one slot that all reads of a relation share. */

@@ -205,9 +205,14 @@ final class WindowBinder {
         output ->
             new WindowCall(
                 output, function.kind(), function.aggregate(), function.arguments(), filter, frame);
+    List<List<Expr>> spellings =
+        Stream.concat(partition.stream(), order.stream().map(SortKey::value))
+            .filter(_ -> block.hasGroupingSets)
+            .map(new KeySpellings(scope)::identity)
+            .toList();
     List<WindowCall> calls =
         block.windows.computeIfAbsent(
-            new Block.WindowKey(partition, order), _ -> new ArrayList<>());
+            new Block.WindowKey(partition, order, spellings), _ -> new ArrayList<>());
     for (WindowCall known : calls) {
       if (known.equals(into.apply(known.output()))
           && Stream.concat(function.arguments().stream(), Stream.ofNullable(filter))

@@ -14,7 +14,7 @@ import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
-/** Counts, sums, averages, extremes and the logical aggregates. All of them skip NULLs. */
+/** Counts, sums, averages, extremes and the logical aggregates. They skip NULLs. */
 final class Aggregates {
   private static final class Count implements Summary {
     private final boolean everyRow;
@@ -42,6 +42,39 @@ final class Aggregates {
     @Override
     public Object result(Environment environment) {
       return count;
+    }
+  }
+
+  /** The value in the first row, even if that is NULL. */
+  private static final class First implements Summary {
+    private @Nullable Object value;
+    private boolean seen;
+
+    @Override
+    public void add(@Nullable Object[] arguments, Environment environment) {
+      take(arguments[0]);
+    }
+
+    private void take(@Nullable Object offered) {
+      value = seen ? value : offered;
+      seen = true;
+    }
+
+    @Override
+    public List<Object> save() {
+      return value == null ? List.of(seen) : List.of(seen, value);
+    }
+
+    @Override
+    public void merge(List<?> saved) {
+      if ((Boolean) saved.getFirst()) {
+        take(saved.size() > 1 ? saved.getLast() : null);
+      }
+    }
+
+    @Override
+    public @Nullable Object result(Environment environment) {
+      return value;
     }
   }
 
@@ -105,6 +138,7 @@ final class Aggregates {
 
   static void register(Registry r) {
     r.aggregate("count(; any): int8", Intrinsic.COUNT, Count::new);
+    r.aggregate("pg_first_row(anyelement): anyelement", _ -> new First());
     for (String type : ORDERED_TYPES.split(" ", -1)) {
       r.aggregate(
           "min(T): T".replace("T", type), Intrinsic.MIN, types -> extreme(types.getFirst(), -1));

@@ -15,6 +15,27 @@ public record Query(
     boolean withTies,
     List<Locking> locking)
     implements Statement.Plannable {
+  /** Whether it is a select list, with no other clause. */
+  public boolean isOnlyList() {
+    return body instanceof Select select
+        && equals(of(select))
+        && !select.distinct()
+        && select.from().isEmpty()
+        && select.where() == null
+        && select.groupBy().isEmpty()
+        && select.having() == null;
+  }
+
+  /** Null unless it is just one expression, without a subquery. */
+  public @Nullable Expression onlyExpression() {
+    return isOnlyList()
+            && body instanceof Select select
+            && select.items().size() == 1
+            && Nodes.all(Query.class, select).findAny().isEmpty()
+        ? select.items().getFirst().value()
+        : null;
+  }
+
   public static Query of(Body body) {
     return new Query(null, body, List.of(), null, null, false, List.of());
   }

@@ -21,7 +21,6 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
-import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
@@ -123,20 +122,7 @@ record Meanings(Session session, Planning planning, RoutineCode code, Variables 
         && body.readsRowCount()
         && (plan == null
             || onlyValue(plan) == null
-            || !isBareSelect(expression)
-            || Nodes.all(Query.class, expression).count() > 1);
-  }
-
-  /** Whether it has only a select list. */
-  static boolean isBareSelect(Statement tree) {
-    return tree instanceof Query query
-        && query.body() instanceof Query.Select select
-        && query.equals(Query.of(select))
-        && !select.distinct()
-        && select.from().isEmpty()
-        && select.where() == null
-        && select.groupBy().isEmpty()
-        && select.having() == null;
+            || !(expression instanceof Query query && query.onlyExpression() != null));
   }
 
   /** The one value of a query that has nothing else; or null. */

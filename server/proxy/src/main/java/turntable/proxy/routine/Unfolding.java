@@ -33,6 +33,7 @@ import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Procedural.Line;
+import turntable.sql.syntax.Query;
 import turntable.sql.syntax.RoutineChange;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
@@ -392,7 +393,8 @@ public final class Unfolding {
   private void countRowOf(Meaning expression) {
     if (meanings.countsRows(expression.tree(), expression.plan())) {
       require(
-          Meanings.isBareSelect(expression.tree())
+          expression.tree() instanceof Query written
+              && written.isOnlyList()
               && planOf(expression).bound().program()
                   instanceof Program.Read<Plan>(Plan.Project(Plan.Values _, _)));
       set(steps.rowCount(), 1L);

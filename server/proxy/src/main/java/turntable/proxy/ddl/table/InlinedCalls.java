@@ -124,15 +124,9 @@ public record InlinedCalls(Editor editor, Item table) {
         query = editor.resolver().body(written, inputs).query();
       }
     }
-    if (query != null
-        && query.body() instanceof Query.Select select
-        && query.equals(Query.of(select))
-        && select.items().size() == 1
-        && select.from().isEmpty()
-        && select.where() == null
-        && select.having() == null
-        && Nodes.all(Query.class, select).findAny().isEmpty()) {
-      return select.items().getFirst().value();
+    Expression value = query == null ? null : query.onlyExpression();
+    if (value != null) {
+      return value;
     }
     throw refusal();
   }
