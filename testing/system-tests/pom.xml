@@ -14,6 +14,8 @@
     <forkCount>0.16C</forkCount>
     <!-- A JUnit tag expression that narrows the run. -->
     <test.tags>any() | none()</test.tags>
+    <!-- Puts a JVM on the simulation's clock. -->
+    <agent>${project.build.directory}/${project.build.finalName}-agent.jar</agent>
   </properties>
   <dependencies>
     <dependency>
@@ -58,7 +60,10 @@
           <execution>
             <id>default-test</id>
             <configuration>
-              <groups>!tolerant &amp; (${test.tags})</groups>
+              <groups>!tolerant &amp; !virtual &amp; (${test.tags})</groups>
+              <systemPropertyVariables>
+                <simulation.agent>${agent}</simulation.agent>
+              </systemPropertyVariables>
             </configuration>
           </execution>
           <execution>
@@ -68,10 +73,50 @@
               <goal>test</goal>
             </goals>
             <configuration>
-              <groups>tolerant &amp; (${test.tags})</groups>
+              <groups>tolerant &amp; !virtual &amp; (${test.tags})</groups>
               <systemPropertyVariables>
                 <turntable.toleratedPauseSeconds>5</turntable.toleratedPauseSeconds>
               </systemPropertyVariables>
+            </configuration>
+          </execution>
+          <execution>
+            <id>virtual</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>virtual &amp; (${test.tags})</groups>
+              <!-- So that a class runs the same way alone as after others. -->
+              <reuseForks>false</reuseForks>
+              <!-- Identity hash codes order hash tables, and so must be the same in each run. -->
+              <argLine>-javaagent:${agent}=nodes -Xbootclasspath/a:${agent} -XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=1
+                -XX:+UnlockExperimentalVMOptions -XX:hashCode=2 -Djdk.trackAllThreads=false
+                --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss16m ${test.options}</argLine>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <executions>
+          <execution>
+            <id>agent</id>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <classifier>agent</classifier>
+              <includes>
+                <include>**/simulation/Hooks*</include>
+              </includes>
+              <archive>
+                <manifestEntries>
+                  <Premain-Class>turntable.system.simulation.Agent</Premain-Class>
+                  <Can-Retransform-Classes>true</Can-Retransform-Classes>
+                </manifestEntries>
+              </archive>
             </configuration>
           </execution>
         </executions>

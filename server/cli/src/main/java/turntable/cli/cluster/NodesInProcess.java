@@ -37,7 +37,8 @@ public final class NodesInProcess implements AutoCloseable {
     this.names = names;
     // Virtual threads that load classes keep their carriers, and so many can leave none free.
     names.stream()
-        .map(name -> CompletableFuture.runAsync(() -> start(name), Thread.ofPlatform()::start))
+        .map(name ->
+            CompletableFuture.runAsync(() -> start(name), task -> Thread.ofPlatform().start(task)))
         .toList()
         .forEach(Transport::await);
   }

@@ -23,8 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** Faults planted in what engine B runs must be found, and right answers must raise no alarm. */
+@InVirtualTime
 class DriftTest {
   private static final FaultyEngineB ENGINE_B = new FaultyEngineB();
   private static final AtomicInteger TABLES = new AtomicInteger();

@@ -14,8 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** When turntable.needs_engine_a is empty, engine A can be stopped. */
+@InVirtualTime
 class EngineAOffTest {
   private static final String NEEDS =
       "SELECT kind, count(*) FROM turntable.needs_engine_a GROUP BY 1 ORDER BY 1";

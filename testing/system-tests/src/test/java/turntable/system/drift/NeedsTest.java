@@ -12,8 +12,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** What turntable.needs_engine_a lists stays listed until its own row is dismissed. */
+@InVirtualTime
 class NeedsTest {
   private static final String NEEDS = " FROM turntable.needs_engine_a ";
 

@@ -15,8 +15,10 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.system.EmbeddedCluster;
 import turntable.system.indexes.InterceptingTransport;
+import turntable.system.simulation.InVirtualTime;
 
 /** SparkClusterTest shows that a comparison with these terms runs on the Spark cluster. */
+@InVirtualTime
 class SampledJobsTest {
   @Test
   void aSampleOnBGoesToTheSparkClusterByItsClientsRule(@TempDir Path directory)

@@ -17,8 +17,10 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** A pass counts only for the builds of engine B that gave it. */
+@InVirtualTime
 class UpgradeTest {
   private static final String UPGRADED = "engine-b-2";
 

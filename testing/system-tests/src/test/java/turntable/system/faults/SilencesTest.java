@@ -29,11 +29,13 @@ import turntable.net.Transport;
 import turntable.sql.memory.Futures;
 import turntable.system.EmbeddedCluster;
 import turntable.system.indexes.InterceptingTransport;
+import turntable.system.simulation.InVirtualTime;
 import turntable.system.transactions.Client;
 
 /** What clients are told when some of their proxy's calls get no answer. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
+@InVirtualTime
 class SilencesTest {
   /** Twice the promise, for a busy machine. */
   private static final Duration IN_TIME = Duration.ofSeconds(20);

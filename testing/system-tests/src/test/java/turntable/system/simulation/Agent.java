@@ -9,6 +9,7 @@ import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -23,6 +24,7 @@ import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Method;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
@@ -55,27 +57,41 @@ public final class Agent implements ClassFileTransformer {
   private static final List<String> PREEMPTED =
       List.of("turntable/engine/write/", "turntable/proxy/dispatch/", "turntable/catalog/client/");
 
+  private static final ClassDesc NODE_HOOKS = ClassDesc.of(NodeHooks.class.getName());
+
   private final ClassDesc hooks = ClassDesc.of(Hooks.class.getName());
   private final Map<String, MethodTypeDesc> replacements = new HashMap<>();
   private final Set<String> replacedNames = new HashSet<>();
+  private final Map<String, MethodTypeDesc> bodies = new HashMap<>();
+  private final Set<String> withNewBodies = new HashSet<>();
 
-  private Agent() {
+  private Agent(boolean wholeNodes) {
+    for (Method method : wholeNodes ? NodeHooks.class.getMethods() : new Method[0]) {
+      NodeHooks.BodyOf body = method.getAnnotation(NodeHooks.BodyOf.class);
+      if (body != null) {
+        withNewBodies.add(body.value());
+        bodies.put(key(body.value(), method.getName(), method.getParameterCount()), typeOf(method));
+      }
+    }
     for (Method method : Hooks.class.getMethods()) {
       Hooks.Replaces replaces = method.getAnnotation(Hooks.Replaces.class);
       if (replaces != null) {
         replacedNames.add(method.getName());
         replacements.put(
-            key(replaces.value(), method.getName(), method.getParameterCount()),
-            MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                .describeConstable()
-                .orElseThrow());
+            key(replaces.value(), method.getName(), method.getParameterCount()), typeOf(method));
       }
     }
   }
 
+  private static MethodTypeDesc typeOf(Method method) {
+    return MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+        .describeConstable()
+        .orElseThrow();
+  }
+
   public static void premain(String options, Instrumentation jvm)
       throws UnmodifiableClassException {
-    Agent agent = new Agent();
+    Agent agent = new Agent("nodes".equals(options));
     // Twice, since the first pass loads classes that the transformer itself needs, and those pass
     // it by.
     jvm.addTransformer(agent, true);
@@ -122,13 +138,19 @@ public final class Agent implements ClassFileTransformer {
                 ClassFile.ClassHierarchyResolverOption.of(
                     ClassHierarchyResolver.ofResourceParsing(loader)));
     ClassModel model = files.parse(bytes);
-    if (loader != null && !preempted && !usesAnyReplaced(model)) {
+    if (loader != null && !preempted && !withNewBodies.contains(name) && !usesAnyReplaced(model)) {
       return null;
     }
     return files.transformClass(
         model,
         (type, part) -> {
-          if (part instanceof MethodModel method) {
+          if (part instanceof MethodModel method && newBodyOf(name, method) != null) {
+            type.withMethodBody(
+                method.methodName(),
+                method.methodType(),
+                method.flags().flagsMask(),
+                code -> forward(code, method, newBodyOf(name, method)));
+          } else if (part instanceof MethodModel method) {
             // A class loads once in a JVM, but the references that it keeps serve every run.
             CodeTransform change =
                 method.methodName().equalsString("<clinit>")
@@ -139,6 +161,25 @@ public final class Agent implements ClassFileTransformer {
             type.with(part);
           }
         });
+  }
+
+  private MethodTypeDesc newBodyOf(String owner, MethodModel method) {
+    int receivers = method.flags().has(AccessFlag.STATIC) ? 0 : 1;
+    return bodies.get(
+        key(
+            owner,
+            method.methodName().stringValue(),
+            receivers + method.methodTypeSymbol().parameterCount()));
+  }
+
+  private static void forward(CodeBuilder code, MethodModel method, MethodTypeDesc hook) {
+    int slot = 0;
+    for (ClassDesc parameter : hook.parameterList()) {
+      code.loadLocal(TypeKind.from(parameter), slot);
+      slot += TypeKind.from(parameter).slotSize();
+    }
+    code.invokestatic(NODE_HOOKS, method.methodName().stringValue(), hook)
+        .return_(TypeKind.from(hook.returnType()));
   }
 
   /** Few classes do, and rewriting all would take most of a short run's time. */

@@ -5,17 +5,12 @@ import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -539,7 +534,7 @@ class ClusterSimulationTest {
 
   private List<String> runInNewJvm(Class<?> main, long first, long count, String drills)
       throws IOException, InterruptedException {
-    Path agent = agentJar();
+    String agent = System.getProperty("simulation.agent");
     Path output = directory.resolve("output");
     Process jvm =
         new ProcessBuilder(
@@ -575,23 +570,5 @@ class ClusterSimulationTest {
       jvm.destroyForcibly();
     }
     return Files.readAllLines(output);
-  }
-
-  private Path agentJar() throws IOException {
-    Manifest manifest = new Manifest();
-    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().putValue("Premain-Class", Agent.class.getName());
-    manifest.getMainAttributes().putValue("Can-Retransform-Classes", "true");
-    Path jar = directory.resolve("agent.jar");
-    try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
-      for (Class<?> type : Hooks.class.getNestMembers()) {
-        String name = type.getName().replace('.', '/') + ".class";
-        out.putNextEntry(new JarEntry(name));
-        try (InputStream bytes = type.getResourceAsStream("/" + name)) {
-          bytes.transferTo(out);
-        }
-      }
-    }
-    return jar;
   }
 }

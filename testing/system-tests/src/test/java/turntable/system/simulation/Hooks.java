@@ -11,11 +11,13 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * What the JDK and the product call in place of the clock, the schedulers and the sources of
@@ -42,6 +44,7 @@ public final class Hooks {
 
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long SPIN_NANOS = 10_000;
+  private static final long SYNC_NANOS = 500_000;
   private static final String PLATFORM = "java/lang/Thread$Builder$OfPlatform";
   private static final String FUTURE = "java/util/concurrent/CompletableFuture";
 
@@ -157,6 +160,34 @@ public final class Hooks {
       CompletableFuture<T> future, T value, long delay, TimeUnit unit) {
     delayedExecutor(delay, unit).execute(() -> future.complete(value));
     return future;
+  }
+
+  @Replaces(FUTURE)
+  public static CompletableFuture<Void> runAsync(Runnable task) {
+    return CompletableFuture.runAsync(task, Thread::startVirtualThread);
+  }
+
+  @Replaces(FUTURE)
+  public static <T> CompletableFuture<T> supplyAsync(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+  }
+
+  @Replaces("java/util/concurrent/Executors")
+  public static ThreadFactory defaultThreadFactory() {
+    return Thread.currentThread().isVirtual()
+        ? Thread.ofVirtual().factory()
+        : Executors.defaultThreadFactory();
+  }
+
+  /** No simulated power cut reaches a real file, so a sync only takes its time. */
+  @Replaces("java/nio/channels/FileChannel")
+  public static void force(Object file, boolean metadata) {
+    LockSupport.parkNanos(SYNC_NANOS);
+  }
+
+  @Replaces("com/sun/management/OperatingSystemMXBean")
+  public static double getCpuLoad(Object system) {
+    return 0;
   }
 
   /** Clients reach a proxy through pipes. */

@@ -23,7 +23,11 @@ public final class Pipe extends Socket {
 
     @Override
     public Socket createSocket() throws IOException {
-      return new Pipe(ACCEPTOR.get());
+      Pipe pipe = new Pipe();
+      if (ACCEPTOR.isBound()) {
+        pipe.join(ACCEPTOR.get());
+      }
+      return pipe;
     }
 
     @Override
@@ -53,10 +57,22 @@ public final class Pipe extends Socket {
 
   private final ByteBuf received = Unpooled.buffer();
   private final Semaphore news = new Semaphore(0);
-  private final EmbeddedChannel channel;
+  private EmbeddedChannel channel;
 
-  private Pipe(ChannelHandler acceptor) throws IOException {
+  /** Then, as on a socket, only a later read shows that the other end has closed. */
+  private boolean dialled;
+
+  private Pipe() throws IOException {
     super((SocketImpl) null);
+  }
+
+  @Override
+  public void connect(SocketAddress to, int timeout) throws IOException {
+    dialled = true;
+    join(NodeHooks.acceptorAt(((InetSocketAddress) to).getPort()));
+  }
+
+  private void join(ChannelHandler acceptor) {
     channel =
         new EmbeddedChannel(acceptor) {
           @Override
@@ -111,7 +127,7 @@ public final class Pipe extends Socket {
 
       @Override
       public void write(byte[] bytes, int offset, int length) {
-        if (isSimulated()) {
+        if (isSimulated() && (channel.isOpen() || !dialled)) {
           channel.writeInbound(Unpooled.copiedBuffer(bytes, offset, length));
         }
       }
@@ -120,12 +136,12 @@ public final class Pipe extends Socket {
 
   @Override
   public boolean isConnected() {
-    return true;
+    return channel != null;
   }
 
   @Override
   public void close() {
-    if (isSimulated()) {
+    if (isSimulated() && isConnected()) {
       var _ = channel.close();
     }
   }

@@ -56,14 +56,14 @@ final class Proxy {
                 "cluster",
                 100,
                 null));
-    acceptor = serverOf(field(node, "listener")).config().childHandler();
+    acceptor = acceptorOf(field(node, "listener"));
   }
 
-  private static ServerBootstrap serverOf(Object listener) {
+  static ChannelHandler acceptorOf(Object listener) {
     try {
       Method server = listener.getClass().getDeclaredMethod("server", boolean.class);
       server.setAccessible(true);
-      return (ServerBootstrap) server.invoke(listener, false);
+      return ((ServerBootstrap) server.invoke(listener, false)).config().childHandler();
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

@@ -14,6 +14,9 @@ record Weather(
   private static final int NEVER = Integer.MAX_VALUE;
   static final Weather FAIR = new Weather(200_000, NEVER, NEVER, NEVER, NEVER, NEVER);
 
+  /** Fair, but threads race as they would on several processors. */
+  static final Weather RACING = new Weather(200_000, NEVER, NEVER, 50, NEVER, NEVER);
+
   /** Nothing takes time but what a scenario delays. */
   static final Weather STILL = new Weather(1, NEVER, NEVER, NEVER, NEVER, NEVER);
 

@@ -17,8 +17,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** A statement that waits behind schema changes runs on the table as they leave it. */
+@InVirtualTime
 class BehindSchemaChangesTest extends TwoClients {
   private interface Copy {
     String run(CopyManager manager) throws SQLException, IOException;

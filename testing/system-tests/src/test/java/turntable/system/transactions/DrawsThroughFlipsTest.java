@@ -17,8 +17,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.catalog.state.Command;
 import turntable.engineapi.Request;
+import turntable.system.simulation.InVirtualTime;
 
 /** A write that a flip makes run again skips no value of a sequence. */
+@InVirtualTime
 class DrawsThroughFlipsTest extends TappedCluster {
   @BeforeEach
   void createLog() {

@@ -10,11 +10,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.simulation.InVirtualTime;
 
 /**
  * A transaction keeps ACCESS EXCLUSIVE off what it has read. If a failure costs it that lock, it
  * still never sees or overwrites what the lock would have held off.
  */
+@InVirtualTime
 class EarlierReadsTest extends TwoClients {
   private static final String READ = "SELECT * FROM t ORDER BY id";
   private static final String ROWS = "1|10, 2|20";

@@ -30,10 +30,12 @@ import turntable.catalog.protocol.Request.Heads;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** Reads that an engine has answered before their read point was even sent. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
+@InVirtualTime
 class EarlyReadsTest {
   private static final String KEY_READ = "SELECT v FROM t WHERE id = 1";
 

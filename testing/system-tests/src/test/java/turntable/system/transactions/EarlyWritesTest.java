@@ -16,9 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Request;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** A keyed write does not wait for its read point, so its proxy may have missed a change. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@InVirtualTime
 class EarlyWritesTest {
   private static final String WRITE = "UPDATE t SET v = 5 WHERE id = 1";
 

@@ -24,10 +24,12 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** A node that stops limping gets its tables back with their locks, whoever hears of it first. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
+@InVirtualTime
 class EndOfLimpTest {
   private static final String LIMPER = "engine-a-1";
   private static final List<String> NODES = List.of(LIMPER, "engine-a-2", "proxy-1", "proxy-2");

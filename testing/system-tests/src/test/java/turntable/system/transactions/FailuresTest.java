@@ -29,8 +29,10 @@ import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
+import turntable.system.simulation.InVirtualTime;
 
 /** Proxies and writers that stall or die at the worst moment. */
+@InVirtualTime
 class FailuresTest extends TappedCluster {
   private static final List<String> CATALOG = List.of("catalog-1", "catalog-2", "catalog-3");
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");

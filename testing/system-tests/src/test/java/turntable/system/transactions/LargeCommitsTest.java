@@ -11,8 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.system.simulation.InVirtualTime;
 
 /** What a large transaction may do to the others as it commits. */
+@InVirtualTime
 class LargeCommitsTest extends TappedCluster {
   @ParameterizedTest
   @ValueSource(ints = {2, 9})

@@ -8,8 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import turntable.engineapi.Reply;
+import turntable.system.simulation.InVirtualTime;
 
 /** The writer dies with the answer to a write, which may have committed. */
+@InVirtualTime
 class LostAnswerTest extends TappedCluster {
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
 

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import turntable.engineapi.EngineProtocol;
+import turntable.system.simulation.InVirtualTime;
 
 /** A lock that was given up comes free though the network loses the word of it. */
+@InVirtualTime
 class LostReleasesTest extends TappedCluster {
   @Test
   void anAdvisoryLockBesideOneThatIsKept() {

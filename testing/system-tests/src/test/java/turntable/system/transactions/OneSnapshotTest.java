@@ -24,10 +24,12 @@ import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
+import turntable.system.simulation.InVirtualTime;
 
 /**
  * A statement keeps its snapshot and its locks from its first request to its end, or starts over.
  */
+@InVirtualTime
 class OneSnapshotTest extends TappedCluster {
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
   private static final String PAY_ONCE =

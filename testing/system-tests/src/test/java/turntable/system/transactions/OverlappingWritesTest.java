@@ -11,8 +11,10 @@ import turntable.engineapi.BulkWrite;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.system.simulation.InVirtualTime;
 
 /** A large write meets a change to over 10,000 of its rows. */
+@InVirtualTime
 class OverlappingWritesTest extends TappedCluster {
   @Test
   void rowsThatAreGoneAreNeitherListedNorWritten() {

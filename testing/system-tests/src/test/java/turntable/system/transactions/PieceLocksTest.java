@@ -18,8 +18,10 @@ import turntable.engineapi.Partnership;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.system.simulation.InVirtualTime;
 
 /** How transactions in one piece meet other transactions' locks, and a writer's death. */
+@InVirtualTime
 class PieceLocksTest extends TappedCluster {
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
   private static final String ADD = "UPDATE t SET v = v + 1 WHERE id = 1";

@@ -14,8 +14,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
+import turntable.system.simulation.InVirtualTime;
 
 /** Waiters get a lock in the order that they came, also if its table gets another writer. */
+@InVirtualTime
 class QueueOrderTest extends TappedCluster {
   private static final String APPEND = "UPDATE t SET v = v * 10 + %d WHERE id = 1";
 

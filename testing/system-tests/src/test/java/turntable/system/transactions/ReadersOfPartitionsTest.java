@@ -7,8 +7,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import turntable.system.simulation.InVirtualTime;
 
 /** A transaction that has read a partition or a materialized view holds off changes to it. */
+@InVirtualTime
 final class ReadersOfPartitionsTest extends TwoClients {
   @BeforeEach
   void create() {

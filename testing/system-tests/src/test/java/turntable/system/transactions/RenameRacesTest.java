@@ -13,8 +13,10 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.simulation.InVirtualTime;
 
 /** A definition that is made beside a rename never keeps the old name. */
+@InVirtualTime
 class RenameRacesTest extends TwoClients {
   private static final String SERIAL = "CREATE TABLE @.n (id serial)";
   private static final String VIEW = "CREATE VIEW v AS TABLE @.t";

@@ -13,8 +13,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Request;
+import turntable.system.simulation.InVirtualTime;
 
 /** A write by key that is seen to wait for a row never changes the one that replaces it. */
+@InVirtualTime
 class ReplacedRowsTest extends TappedCluster {
   private static final String REPLACE =
       "BEGIN; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 0)";

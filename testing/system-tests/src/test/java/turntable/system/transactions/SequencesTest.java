@@ -13,8 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** One session sets or alters a sequence while another draws from it. */
+@InVirtualTime
 class SequencesTest extends TwoClients {
   private static final String ON_ENGINE = "INSERT INTO t (v) VALUES (0), (0) RETURNING id";
   private static final String ON_PROXY = "SELECT nextval('t_id_seq') FROM generate_series(1, 2)";

@@ -15,7 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
+@InVirtualTime
 class SilentLoaderTest {
   @Test
   void aCopyOutlastsItsEnginesSilence(@TempDir Path root) throws SQLException {

@@ -6,7 +6,9 @@ import static turntable.system.Polling.until;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request;
+import turntable.system.simulation.InVirtualTime;
 
+@InVirtualTime
 class SilentProxyTest extends TappedCluster {
   @Test
   void itsSessionsAreNotGoneOnceItHasLeftTheFleet() {

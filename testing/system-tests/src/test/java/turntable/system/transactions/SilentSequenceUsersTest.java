@@ -18,9 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
+import turntable.system.simulation.InVirtualTime;
 
 /** A proxy does not answer while another session goes past its hold on a sequence. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@InVirtualTime
 class SilentSequenceUsersTest {
   private static final String[] REPAIR = {
     "BEGIN", "ALTER SEQUENCE s INCREMENT 1", "SELECT setval('s', (SELECT max(id) FROM t))"

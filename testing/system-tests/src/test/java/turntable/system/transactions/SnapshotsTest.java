@@ -8,8 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.simulation.InVirtualTime;
 
 /** A snapshot keeps its meaning, whatever happens to its tables' definitions. */
+@InVirtualTime
 class SnapshotsTest extends TwoClients {
   private static final String READ = "SELECT id, amount, late FROM t ORDER BY id";
   private static final String ROWS = "1|12.00|7, 2|12.00|7";

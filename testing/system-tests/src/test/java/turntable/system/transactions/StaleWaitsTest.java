@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import turntable.engineapi.WaitReports;
+import turntable.system.simulation.InVirtualTime;
 
 /** The deadlock detector hears late that a wait on another node has ended. */
+@InVirtualTime
 class StaleWaitsTest extends TappedCluster {
   private static final List<String> ENGINE_B = List.of("engine-b-1", "engine-b-2");
 
