@@ -300,7 +300,8 @@ public final class Node implements AutoCloseable {
   /** A client would dial so often that it took much of the processors from those that rehearse. */
   private void awaitAnyMember() {
     Deadline patience = Deadline.after(MAX_QUIET_WAIT);
-    while (cluster.withRole(Member.Role.CATALOG).stream().noneMatch(NodeDescription::listens)
+    while (cluster.withRole(Member.Role.CATALOG).stream()
+            .noneMatch(member -> member.portIsTaken() || member.listens())
         && !patience.passed()
         && !stopped.isDone()) {
       LockSupport.parkNanos(MEMBER_POLL.toNanos());
