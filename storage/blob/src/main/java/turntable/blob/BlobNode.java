@@ -122,6 +122,12 @@ public final class BlobNode implements AutoCloseable {
         });
     transport.serve(
         BlobProtocol.SCRUB, group -> CompletableFuture.supplyAsync(() -> scrub(group), writers));
+    transport.serveBlocking(
+        BlobProtocol.SPACE,
+        _ ->
+            new BlobProtocol.Space(
+                directory.heldBytes(),
+                Math.max(0, directory.usableBytes() - settings.reserveBytes())));
     transport.serveBlocking(BlobProtocol.RELEASE, this::release);
     Throttle sending = new Throttle(REPAIR_BYTES_PER_SECOND);
     Throttle fetching = new Throttle(REPAIR_BYTES_PER_SECOND);

@@ -59,6 +59,9 @@ final class BlobProtocol {
   /** With {@code late}, the node ran out of time before the end. */
   record Pulled(int copied, boolean late) {}
 
+  /** {@code freeBytes} is what the node would still take. */
+  record Space(long heldBytes, long freeBytes) {}
+
   static final Method<Put, Stored> PUT = Method.of("blob.put", Put.class, Stored.class);
   static final Method<Get, Got> GET = Method.of("blob.get", Get.class, Got.class);
   static final Method<Listing, Names> LIST = Method.of("blob.list", Listing.class, Names.class);
@@ -81,6 +84,9 @@ final class BlobProtocol {
   /** Deletes a group that the node has left, unless it has heard of a newer map. */
   static final Method<InGroup, Method.Nothing> RELEASE =
       Method.of("blob.release", InGroup.class, Method.Nothing.class);
+
+  static final Method<Method.Nothing, Space> SPACE =
+      Method.of("blob.space", Method.Nothing.class, Space.class);
 
   private BlobProtocol() {}
 

@@ -16,14 +16,19 @@ public final class LostNodes {
   /** Longer than a machine takes to restart. */
   static final Duration PATIENCE = Duration.ofMinutes(15);
 
-  /**
-   * When more than one in this many are down, a zone or the network has failed, and the rest may
-   * have no room for their data.
-   */
+  /** When more than one in this many are down, the rest may have no room for their data. */
   private static final int NODES_PER_LOSS = 10;
+
+  /** If there are also more than this many, a zone or the network has failed. */
+  private static final int COINCIDENCE = 2;
 
   private final Map<String, Instant> downSince = new HashMap<>();
   private Instant lastLook = Instant.EPOCH;
+
+  /** Whether they held so much that it is for {@link Spares} to say if they can be replaced. */
+  public static boolean needSpares(List<String> down, int nodes) {
+    return down.size() * NODES_PER_LOSS > nodes;
+  }
 
   /** Those that have now been down too long. */
   public List<String> among(List<String> down, int nodes, Instant now) {
@@ -32,7 +37,7 @@ public final class LostNodes {
     lastLook = now;
 
     down.forEach(node -> downSince.putIfAbsent(node, now));
-    return down.size() * NODES_PER_LOSS > nodes
+    return down.size() > COINCIDENCE && needSpares(down, nodes)
         ? List.of()
         : down.stream()
             .filter(node -> !requireNonNull(downSince.get(node)).plus(PATIENCE).isAfter(now))

@@ -135,6 +135,14 @@ final class ObjectDirectory {
     return objects.toFile().getUsableSpace();
   }
 
+  /** Asks the file system about each object. */
+  long heldBytes() {
+    return names.stream()
+        .flatMap(NavigableSet::stream)
+        .mapToLong(name -> path(name).toFile().length())
+        .sum();
+  }
+
   boolean contains(String name) {
     return names.get(directoryOf(name)).contains(name);
   }

@@ -90,6 +90,15 @@ final class WideRepairTest {
   }
 
   @Test
+  void soIsOneOfAFew() {
+    LostNodes lost = new LostNodes();
+    Instant later = Instant.EPOCH.plus(LostNodes.PATIENCE);
+    lost.among(List.of("a"), 4, Instant.EPOCH);
+    assertThat(lost.among(List.of("a"), 4, later.minusSeconds(1))).isEmpty();
+    assertThat(lost.among(List.of("a"), 4, later)).containsExactly("a");
+  }
+
+  @Test
   void aControllerThatStoodByMeanwhileCountsAnew() {
     LostNodes lost = new LostNodes();
     lost.among(List.of("a"), 20, Instant.EPOCH);

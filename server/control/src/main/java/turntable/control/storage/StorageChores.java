@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import turntable.blob.BlobRepair;
 import turntable.blob.BlobStore;
 import turntable.blob.LostNodes;
+import turntable.blob.Spares;
 import turntable.catalog.api.Catalog;
 import turntable.controlapi.Retention;
 import turntable.net.Transport;
@@ -40,6 +41,7 @@ public final class StorageChores implements AutoCloseable {
   private final TailFlusher flusher;
   private final BlobRepair repair;
   private final LostNodes lost = new LostNodes();
+  private final Spares spares;
   private final TableCleanUp cleanUp;
   private final BackupHold.Watch backups;
 
@@ -55,6 +57,7 @@ public final class StorageChores implements AutoCloseable {
         new TailFlusher(
             catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES, new WriterFlushes(transport, catalog));
     repair = new BlobRepair(transport, catalog);
+    spares = new Spares(transport, catalog);
     cleanUp = new TableCleanUp(catalog, store);
     backups = new BackupHold.Watch(catalog);
   }
@@ -77,7 +80,12 @@ public final class StorageChores implements AutoCloseable {
       nodesDown = report.nodesDown();
       LOG.info("Blob nodes down: {}", nodesDown);
     }
-    lost.among(nodesDown, report.nodes(), clock.instant()).forEach(repair::remove);
+    List<String> givenUp = lost.among(nodesDown, report.nodes(), clock.instant());
+    if (LostNodes.needSpares(nodesDown, report.nodes())) {
+      spares.replace(givenUp);
+    } else {
+      givenUp.forEach(repair::remove);
+    }
     return report;
   }
 

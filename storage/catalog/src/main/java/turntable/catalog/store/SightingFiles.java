@@ -1,6 +1,8 @@
 package turntable.catalog.store;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -15,6 +17,9 @@ public final class SightingFiles {
   private static final String OBJECTION = "objection";
   private static final String SEEN = "seen";
   private static final Codec<Sighting> CODEC = Codec.tagged(Sighting.class);
+
+  /** One sector, which a disk writes whole. A file that grew could be cut short by a power cut. */
+  private static final int SEEN_BYTES = 512;
 
   private SightingFiles() {}
 
@@ -37,12 +42,27 @@ public final class SightingFiles {
     }
   }
 
-  /** In place, so that it needs no room on a full disk. */
+  /**
+   * In place, so that it needs no room on a full disk. Only a new file is synced. A power cut may
+   * then bring back an earlier note, but always one that names the cluster.
+   */
   public static void writeSeen(Path directory, Sighting seen) throws IOException {
-    Files.write(
-        directory.resolve(SEEN),
-        FramedFile.frame(CODEC.toBytes(seen)),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.WRITE);
+    ByteBuffer sector =
+        ByteBuffer.allocate(SEEN_BYTES).put(FramedFile.frame(CODEC.toBytes(seen))).clear();
+    boolean isNew = readSeen(directory).isEmpty();
+    try (FileChannel file =
+        FileChannel.open(
+            directory.resolve(SEEN), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      isNew |= file.size() < SEEN_BYTES;
+      while (sector.hasRemaining()) {
+        file.write(sector);
+      }
+      if (isNew) {
+        file.force(true);
+        try (FileChannel entries = FileChannel.open(directory)) {
+          entries.force(true);
+        }
+      }
+    }
   }
 }
