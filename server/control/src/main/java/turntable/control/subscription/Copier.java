@@ -28,7 +28,7 @@ record Copier(Servers servers, Source source, Sql target, Progress progress) {
     }
   }
 
-  void copy(List<Published> tables, AtomicInteger done) throws SQLException {
+  void copy(List<Published> tables, CopyFailures failures, AtomicInteger done) throws SQLException {
     for (Published table : tables) {
       for (long relative : table.relatives()) {
         progress.giveUp(target, relative);
@@ -39,7 +39,7 @@ record Copier(Servers servers, Source source, Sql target, Progress progress) {
           tables,
           snapshot,
           (reader, table) -> {
-            copy(reader, table, snapshot);
+            failures.watch(table, () -> copy(reader, table, snapshot));
             done.incrementAndGet();
           });
     }

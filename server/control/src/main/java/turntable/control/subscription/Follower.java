@@ -42,6 +42,7 @@ final class Follower {
   private final Subscription subscription;
   private final AtomicInteger copied = new AtomicInteger();
   private final Pulse pulse = new Pulse();
+  private final CopyFailures copyFailures = new CopyFailures();
   private volatile int tables;
   private volatile long applied;
   private volatile boolean ofOneMoment;
@@ -62,7 +63,8 @@ final class Follower {
   }
 
   Subscription.Status status() {
-    SQLException error = failure;
+    SQLException last = failure;
+    SQLException error = last != null ? last : copyFailures.worst().orElse(null);
     Instant asOf = currentAsOf;
     String state =
         error != null
@@ -131,10 +133,8 @@ final class Follower {
       apply(servers, source, target, progress, until);
     } catch (StartOver e) {
       throw e;
-    } catch (SQLException e) {
-      throw noted(e);
-    } catch (RuntimeException e) {
-      throw noted(new SQLException(e.toString(), SqlState.INTERNAL_ERROR.code(), e));
+    } catch (SQLException | RuntimeException | OutOfMemoryError e) {
+      throw noted(Sql.failureOf(e));
     }
   }
 
@@ -172,11 +172,12 @@ final class Follower {
     ofOneMoment = uncopied.isEmpty() && copier.progress().isOfOneMoment();
     tables = published.size();
     copied.set(tables - uncopied.size());
+    copyFailures.keepOnly(uncopied);
     if (!uncopied.isEmpty()) {
       copier.requireEmpty(uncopied);
       compares = false;
       failure = null;
-      copier.copy(uncopied, copied);
+      copyFailures.watchAll(() -> copier.copy(uncopied, copyFailures, copied));
     }
   }
 

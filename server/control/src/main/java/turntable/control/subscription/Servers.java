@@ -104,12 +104,13 @@ final class Servers implements AutoCloseable {
     all.putAll(LINK);
     requireFree();
     Endpoint endpoint = ConnectionString.parse(subscription.connection());
-    Sql source = adopt(endpoint.connect(all));
+    Sql source = adopt(ConnectionString.connect(endpoint, all));
     source.run(PLAIN_SOURCE);
     BoundedMessages.impose(
         source.connection(),
         settings.containsKey("replication"),
-        in -> new WatchedInput(in, source, () -> new Sql(endpoint.connect(LINK))));
+        in ->
+            new WatchedInput(in, source, () -> new Sql(ConnectionString.connect(endpoint, LINK))));
     if (!tookOverSource.getAndSet(true)) {
       ifAllowed(
           source,
@@ -182,10 +183,8 @@ final class Servers implements AutoCloseable {
             for (T table; failures.isEmpty() && (table = left.poll()) != null; ) {
               task.run(source, table);
             }
-          } catch (SQLException e) {
-            failures.add(BoundedMessages.explain(e));
-          } catch (RuntimeException | OutOfMemoryError e) {
-            failures.add(Sql.refusal(SqlState.INTERNAL_ERROR, "%s", e));
+          } catch (SQLException | RuntimeException | OutOfMemoryError e) {
+            failures.add(Sql.failureOf(e));
           }
         });
       }

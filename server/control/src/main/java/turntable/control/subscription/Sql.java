@@ -32,6 +32,13 @@ record Sql(Connection connection) implements AutoCloseable {
     return new SQLException(format.formatted(arguments), state.code());
   }
 
+  /** As a subscription's state shows it. */
+  static SQLException failureOf(Throwable thrown) {
+    return thrown instanceof SQLException error
+        ? BoundedMessages.explain(error)
+        : new SQLException(thrown.toString(), SqlState.INTERNAL_ERROR.code(), thrown);
+  }
+
   static boolean is(SQLException error, SqlState... states) {
     return Stream.of(states).anyMatch(state -> state.code().equals(error.getSQLState()));
   }

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.controlapi.ConnectionOptions;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Subscription;
 import turntable.metadata.Item;
@@ -46,7 +47,7 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
     Subscription altered =
         switch (change.action()) {
           case ENABLE, DISABLE -> old.switched(change.action() == Action.ENABLE);
-          case CONNECTION -> old.with(change.connection(), old.slot(), old.start(), old.enabled());
+          case CONNECTION -> old.with(connectionOf(change), old.slot(), old.start(), old.enabled());
           case GIVE_UP_SLOT -> old.with(old.connection(), null, old.start(), old.enabled());
           // Any change to the record starts its worker again, which then looks for new tables.
           default -> old;
@@ -93,7 +94,7 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
             change.name(),
             session.database(),
             session.currentUser().name(),
-            change.connection(),
+            connectionOf(change),
             change.publications(),
             slot,
             0,
@@ -116,6 +117,12 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
             throw e;
           }
         });
+  }
+
+  /** As in PostgreSQL, the syntax is checked now, and the values when they are used. */
+  private static String connectionOf(SubscriptionChange change) {
+    var _ = ConnectionOptions.parse(change.connection());
+    return change.connection();
   }
 
   private void undoCreate(Subscription subscription) {
