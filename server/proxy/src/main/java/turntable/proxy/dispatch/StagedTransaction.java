@@ -392,9 +392,37 @@ public final class StagedTransaction implements Transaction {
       stage(granted.target(), granted.definition(), granted.lock(), granted.writer());
     }
     if (what.isKey()) {
+      work.noteKeeper(what.table().id());
       work.noteView(owner.step(), what.id(), mode);
     }
     return true;
+  }
+
+  @Override
+  public void lockDefinition(
+      Lockable key,
+      LockMode mode,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation) {
+    LockRequest.Granted granted =
+        requireNonNull(request(requestFor(key, mode, nowait, false), known, cancellation));
+    work.noteKeeper(key.table().id());
+    stage(granted.target(), granted.definition(), granted.lock(), granted.writer());
+    if (mode.onlyReads()) {
+      readers.noteLetIn(key.id());
+    }
+  }
+
+  @Override
+  public void confirmLocks() {
+    if (holdsLocks()) {
+      try (RetryBudget budget = RetryBudget.resume()) {
+        new LockCheck(links, owner, work).confirm(budget);
+      } catch (LockLostException lost) {
+        throw lost.error();
+      }
+    }
   }
 
   @Override
@@ -438,9 +466,9 @@ public final class StagedTransaction implements Transaction {
   private LockRequest requestFor(Lockable what, LockMode mode, boolean nowait, boolean loose) {
     StagedTable staged = work.table(what.table().id());
     if (staged != null
+        && what.definedAt() > staged.target().position()
         && staged.outlastsDefinition()
-        && !staged.isOnlyRead()
-        && what.definedAt() > staged.target().position()) {
+        && !staged.isOnlyRead()) {
       // It may have been redefined.
       readPoint(new long[0]);
     }

@@ -63,6 +63,22 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   boolean lock(Lockable what, LockMode mode, boolean nowait, Cancellation cancellation);
 
   /**
+   * Locks a name, or an entry that is no table. Read points and the commit confirm it as they do a
+   * table's lock, but it counts for neither {@link #holds} nor {@link #heldExclusively}.
+   *
+   * @param known a read point of the statement, if it has one
+   */
+  void lockDefinition(
+      Lockable key,
+      LockMode mode,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation);
+
+  /** For a statement that takes no read point of its own. Throws if a lock has been lost. */
+  void confirmLocks();
+
+  /**
    * Takes a lock that lasts through flips, but that the commit does not check. A failure may end it
    * unnoticed, so no change may rely on it. ACCESS SHARE also lasts through new definitions.
    *

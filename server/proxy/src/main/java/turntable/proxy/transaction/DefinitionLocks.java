@@ -14,8 +14,8 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /**
- * The locks that a transaction holds for its changes to the entries. They only make others wait: a
- * failure may free one unnoticed, and the catalog then refuses the later of two commits.
+ * The locks that a transaction holds for its changes to the entries. If a failure frees one and a
+ * rival commits, the transaction is refused, even if the entries show no conflict.
  */
 public final class DefinitionLocks {
   private final ClusterAccess cluster;
@@ -42,7 +42,7 @@ public final class DefinitionLocks {
         point = cluster.dispatcher().readPoint(new long[] {key.table().id()});
       }
       try {
-        transaction.work().lockLoosely(key, lock.mode(), true, point, cancellation);
+        transaction.work().lockDefinition(key, lock.mode(), true, point, cancellation);
       } catch (SqlException error) {
         if (error.state() == SqlState.LOCK_NOT_AVAILABLE) {
           return lock;
@@ -57,7 +57,7 @@ public final class DefinitionLocks {
   public void await(DefinitionLock lock, Cancellation cancellation) {
     transaction
         .work()
-        .lockLoosely(prepare(lock, cancellation), lock.mode(), false, null, cancellation);
+        .lockDefinition(prepare(lock, cancellation), lock.mode(), false, null, cancellation);
     held.add(lock);
   }
 

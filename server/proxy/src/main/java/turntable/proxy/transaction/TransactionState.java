@@ -449,8 +449,8 @@ public final class TransactionState {
 
   /** For a statement that takes no read point of its own. Throws if a lock has been lost. */
   public void confirmLocks() {
-    if (work != null && work.holdsLocks()) {
-      work.readPoint(new long[0]);
+    if (work != null) {
+      work.confirmLocks();
     }
   }
 

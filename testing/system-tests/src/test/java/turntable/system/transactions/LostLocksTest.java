@@ -16,7 +16,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.EmbeddedCluster;
 import turntable.system.simulation.InVirtualTime;
 
@@ -111,13 +110,49 @@ class LostLocksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unconfirmed-holds", withExceptions = AssertionError.class)
   void ofTwoHoldersOfANameThatBothDropItOneCommits() {
     one.must("BEGIN", "CREATE TABLE turn (id int)");
     restartEngineA();
     String rest = "INSERT INTO c VALUES (NULL); DROP TABLE turn; COMMIT";
     two.must("BEGIN", "CREATE TABLE turn (id int)", rest);
     assertThat(one.run(rest)).isEqualTo("error 40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE turn (id int)               | DROP TABLE turn
+          CREATE SCHEMA turn                       | DROP SCHEMA turn
+          CREATE ROLE turn                         | DROP ROLE turn
+          CREATE TYPE turn AS ENUM ()              | DROP TYPE turn
+          CREATE FUNCTION turn() RETURNS int RETURN 1 | DROP FUNCTION turn
+          """)
+  void aHolderOfANameIsNotShownTheWorkOfARivalWithoutATransaction(String take, String free) {
+    one.must("BEGIN", take);
+    restartEngineA();
+    two.must(take, "INSERT INTO c VALUES (NULL)", free);
+    assertThat(one.run("SELECT count(*) FROM c")).isEqualTo("error 40001");
+  }
+
+  @Test
+  void aNameIsHeldThroughFlipsAndACrashThatNoOneUses() {
+    one.must("BEGIN", "CREATE TABLE turn (id int)");
+    two.must("ALTER TABLE pg_advisory.locks SET ENGINE b", "CREATE TABLE beside (id int)");
+    two.must("ALTER TABLE pg_advisory.locks SET ENGINE a");
+    one.must("INSERT INTO turn VALUES (1)");
+    ENGINE_A.forEach(cluster::stop);
+    try {
+      one.must("SELECT count(*) FROM c");
+      assertThat(two.run("SET lock_timeout = 200; CREATE TABLE turn (id int)"))
+          .isEqualTo("error 55P03");
+    } finally {
+      ENGINE_A.forEach(cluster::start);
+    }
+    one.must("COMMIT");
+    two.must("ALTER TABLE pg_advisory.locks SET ENGINE a");
+    assertThat(two.must("TABLE turn")).isEqualTo("1");
   }
 
   /** A reader's lock is at an engine only once another has wanted it. */

@@ -43,12 +43,25 @@ class RenameRacesTest extends TwoClients {
     one.must(sql("DROP SCHEMA IF EXISTS @, @_new CASCADE"));
   }
 
-  /** Without the loss of its locks, the first would keep some of these waiting. */
+  /**
+   * A first that keeps the second waiting loses its locks, and then commits only when run again.
+   */
   private void commitBoth(String first, String second) {
     one.must("BEGIN", sql(first));
-    other.must("ALTER TABLE pg_advisory.locks SET ENGINE a FORCE", "BEGIN", sql(second));
-    one.must("COMMIT");
+    other.must("BEGIN", "SET LOCAL lock_timeout = 200");
+    String answer = other.run(sql(second));
+    if (!answer.equals("error 55P03")) {
+      assertThat(answer).doesNotStartWith("error");
+      one.must("COMMIT");
+      other.must("COMMIT");
+      return;
+    }
+    other.must("ROLLBACK", "ALTER TABLE pg_advisory.locks SET ENGINE a FORCE");
+    other.must("BEGIN", sql(second));
+    String outcome = one.run("COMMIT");
     other.must("COMMIT");
+    assertThat(outcome).isEqualTo("error 40001");
+    one.must(sql(second.equals(RENAME) ? first.replace("@", "@_new") : first));
   }
 
   static List<Arguments> definitions() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static turntable.system.Polling.until;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request;
 import turntable.system.simulation.InVirtualTime;
@@ -27,13 +29,36 @@ class SilentProxyTest extends TappedCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "unconfirmed-holds", withExceptions = AssertionError.class)
   void itsHolderOfASequenceIsNotShownARivalsRow() {
     one.must("CREATE SEQUENCE s START 9", "BEGIN", "ALTER SEQUENCE s RESTART 3");
     tap("proxy-1")
         .whileFrozen(() ->
             two.must("SET statement_timeout = '6s'", "INSERT INTO t VALUES (nextval('s'), 0)"));
     assertThat(one.run("SELECT count(*) FROM t")).isEqualTo("error 40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (9, 0)",
+        "UPDATE t SET v = 1 WHERE id = 9",
+        "ALTER TABLE t ADD CHECK (id < 9)"
+      })
+  void norDoesItMeetThatRowIfItHadDrawnBeforeItAltered(String meeting) {
+    one.must("CREATE SEQUENCE s START 8", "BEGIN", "SELECT nextval('s')");
+    one.must("ALTER SEQUENCE s RESTART 3");
+    tap("proxy-1")
+        .whileFrozen(() ->
+            two.must("SET statement_timeout = '6s'", "INSERT INTO t VALUES (nextval('s'), 0)"));
+    assertThat(one.run(meeting)).isEqualTo("error 40001");
+  }
+
+  @Test
+  void itsHolderOfANameDoesNotCommitAfterARival() {
+    String rest = "UPDATE t SET v = v + 1; DROP TABLE turn; COMMIT";
+    one.must("BEGIN", "CREATE TABLE turn (id int)");
+    tap("proxy-1").whileFrozen(() -> two.must("BEGIN", "CREATE TABLE turn (id int)", rest));
+    assertThat(one.run(rest)).isEqualTo("error 40001");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -26,7 +27,20 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
 
   /** Throws LockLostException if a lock is gone for good. */
   public ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
-    return readPoint(tableIds, work.watched(), budget);
+    ReadPoint point = readPoint(tableIds, work.watched(), budget);
+    Map<Long, Long> sequences = work.heldSequences();
+    if (!sequences.isEmpty()) {
+      new SequenceCheck(links, budget).require(sequences);
+    }
+    return point;
+  }
+
+  /**
+   * For a statement that has read no rows yet. It leaves out the sequences, each of which costs a
+   * request.
+   */
+  public void confirm(RetryBudget budget) {
+    var _ = readPoint(new long[0], work.watched(), budget);
   }
 
   public ReadPoint readPoint(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {
@@ -49,6 +63,7 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
     long now = System.nanoTime();
     return shown != null
         && work.guard() == null
+        && work.heldSequences().isEmpty()
         && work.watched().stream()
             .allMatch(table -> {
               HeldLocks locks = table.locks();
@@ -85,8 +100,10 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
       if (locked.stream().allMatch(table -> confirm(table, point, at, budget))) {
         return point;
       }
-      if (ofKeeper && locked.getFirst().writerAmong(links.nodes()) == null) {
-        links.moveKeeperOfLocks(locked.getFirst().target().head(), budget);
+      for (StagedTable table : locked) {
+        if ((ofKeeper || work.isKeeper(table)) && table.writerAmong(links.nodes()) == null) {
+          links.moveKeeperOfLocks(table.target().head(), budget);
+        }
       }
       budget.backOff("the transaction's locks could not be confirmed in time");
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
@@ -70,6 +71,9 @@ public final class StagedWork {
   private final Charge memory =
       MemoryAccount.ofHeap().open("the rows that the transaction has written");
   private long bytes;
+
+  /** The table whose keys are the locks of all that is no table, once it has locked one. */
+  private long keeperId;
 
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
@@ -169,6 +173,23 @@ public final class StagedWork {
     return Map.copyOf(alterations);
   }
 
+  /** As {@link #alterations}, of the sequences that others can use too. */
+  Map<Long, Long> heldSequences() {
+    return alterations.isEmpty()
+        ? Map.of()
+        : alterations.entrySet().stream()
+            .filter(each -> !created.containsKey(each.getKey()))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  public void noteKeeper(long tableId) {
+    keeperId = tableId;
+  }
+
+  boolean isKeeper(StagedTable table) {
+    return table.id() == keeperId;
+  }
+
   public @Nullable StagedTable table(long id) {
     return tables.get(id);
   }
@@ -225,7 +246,7 @@ public final class StagedWork {
   }
 
   public boolean watchesLocks() {
-    return !watched.isEmpty() || guard() != null;
+    return !watched.isEmpty() || guard() != null || !heldSequences().isEmpty();
   }
 
   /** The locked tables that each statement must check. */
