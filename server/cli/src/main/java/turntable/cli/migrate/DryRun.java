@@ -6,6 +6,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,16 +29,17 @@ public final class DryRun {
     return logs.hasLogs();
   }
 
-  /** False if a table is held back, or a logged statement could not be checked. */
+  /** False if a table is held back or refused, or a logged statement could not be checked. */
   public boolean report(Endpoint endpoint, Connection connection, Engine to, String pattern)
       throws IOException, SQLException {
     boolean checked = !hasLogs() || logs.run(endpoint);
+    EachDatabase databases = new EachDatabase(endpoint, connection, logs.searchPath());
     if (to == Engine.B) {
-      checked &= new RoutineCheck(endpoint, logs.searchPath()).run(connection);
+      checked &= new RoutineCheck(databases).run();
       printBlockers(connection, pattern);
       printSlowdowns(connection, pattern);
     }
-    return printTables(connection, to, pattern) && checked;
+    return printTables(databases, to, pattern) && checked;
   }
 
   private static void printBlockers(Connection connection, String pattern) throws SQLException {
@@ -69,38 +73,61 @@ public final class DryRun {
     }
   }
 
-  private static boolean printTables(Connection connection, Engine to, String pattern)
+  private record Table(String verdict, String line) {
+    boolean failsTheRun() {
+      return verdict.equals("held back") || verdict.equals("refused");
+    }
+  }
+
+  private static List<Table> tablesOf(
+      Connection database, String prefix, Engine to, TablePattern wanted) throws SQLException {
+    List<Table> tables = new ArrayList<>();
+    try (Statement statement = database.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT *, date_trunc('second', seen_since)::text AS since FROM turntable.evidence"
+                    + " WHERE database = current_database() ORDER BY table_schema, table_name")) {
+      while (rows.next()) {
+        if (wanted.matches(nameIn(rows))) {
+          String verdict =
+              rows.getString("engine").equalsIgnoreCase(to.name())
+                  ? "there"
+                  : to == Engine.A ? "ready" : rows.getString("verdict");
+          tables.add(new Table(verdict, prefix + lineOf(rows, database)));
+        }
+      }
+    }
+    return tables;
+  }
+
+  private static String lineOf(ResultSet table, Connection database) throws SQLException {
+    String since = table.getString("since");
+    String reason = table.getString("reason");
+    return String.format(
+        Locale.ROOT,
+        "%s: %s; %d of %d statements passed%s%s",
+        shownName(table, database),
+        table.getString("verdict"),
+        table.getLong("shapes_passed"),
+        table.getLong("shapes_seen"),
+        since == null ? "" : ", seen since " + since,
+        reason == null ? "" : "%n    %s".formatted(reason));
+  }
+
+  private static boolean printTables(EachDatabase databases, Engine to, String pattern)
       throws SQLException {
     TablePattern wanted = new TablePattern(pattern);
-    String engine = to.name().toLowerCase(Locale.ROOT);
+    List<Table> tables = new ArrayList<>();
+    databases.visit((there, prefix) -> tables.addAll(tablesOf(there, prefix, to, wanted)));
+    tables.sort(Comparator.comparing(Table::verdict));
     Map<String, Integer> counts = new TreeMap<>();
     int listed = 0;
-    try (Statement statement = connection.createStatement();
-        ResultSet tables =
-            statement.executeQuery(
-                "SELECT *, date_trunc('second', seen_since)::text AS since FROM turntable.evidence ORDER BY verdict, table_schema, table_name")) {
-      while (tables.next()) {
-        if (!wanted.matches(nameIn(tables))) {
-          continue;
-        }
-        String verdict =
-            tables.getString("engine").equals(engine)
-                ? "there"
-                : to == Engine.A ? "ready" : tables.getString("verdict");
-        counts.merge(verdict, 1, Integer::sum);
-        if (to == Engine.B
-            && !verdict.equals("there")
-            && (verdict.equals("held back") || listed++ < MAX_LISTED)) {
-          String since = tables.getString("since");
-          System.out.printf(
-              Locale.ROOT,
-              "%s: %s; %d of %d statements passed%s%n",
-              shownName(tables, connection),
-              verdict,
-              tables.getLong("shapes_passed"),
-              tables.getLong("shapes_seen"),
-              since == null ? "" : ", seen since " + since);
-        }
+    for (Table table : tables) {
+      counts.merge(table.verdict(), 1, Integer::sum);
+      if (to == Engine.B
+          && !table.verdict().equals("there")
+          && (table.failsTheRun() || listed++ < MAX_LISTED)) {
+        System.out.println(table.line());
       }
     }
     if (counts.isEmpty() && !pattern.equals("*")) {
@@ -111,14 +138,17 @@ public final class DryRun {
     }
     System.out.printf(
         Locale.ROOT,
-        "Tables ready to move to %s: %,d. Partly checked: %,d. With no traffic seen: %,d. Held back: %,d. There already: %,d. Nothing was moved.%n",
-        engine,
+        "Tables ready to move to %s: %,d. Partly checked: %,d. With no traffic seen: %,d. Held back: %,d.%s There already: %,d. Nothing was moved.%n",
+        to.name().toLowerCase(Locale.ROOT),
         counts.getOrDefault("ready", 0),
         counts.getOrDefault("partly checked", 0),
         counts.getOrDefault("unseen", 0),
         counts.getOrDefault("held back", 0),
+        counts.containsKey("refused")
+            ? String.format(Locale.ROOT, " With a refused function: %,d.", counts.get("refused"))
+            : "",
         counts.getOrDefault("there", 0));
-    return !counts.containsKey("held back");
+    return tables.stream().noneMatch(Table::failsTheRun);
   }
 
   private static TableName nameIn(ResultSet row) throws SQLException {

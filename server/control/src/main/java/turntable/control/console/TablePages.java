@@ -77,7 +77,7 @@ record TablePages(Databases databases, WebRequest request) {
             views.table(
                 "table",
                 "There is no such table.",
-                "SELECT upper(engine) AS engine, (SELECT epoch FROM turntable.routes WHERE table_schema = ? AND table_name = ?) AS epoch, verdict, shapes_seen AS \"statements seen\", shapes_passed AS \"passed on B\", blockers, "
+                "SELECT upper(engine) AS engine, (SELECT epoch FROM turntable.routes WHERE table_schema = ? AND table_name = ?) AS epoch, concat_ws(': ', verdict, reason) AS verdict, shapes_seen AS \"statements seen\", shapes_passed AS \"passed on B\", blockers, "
                     + Views.time("seen_since")
                     + " AS \"since, UTC\" FROM turntable.evidence"
                     + ONE_TABLE,

@@ -74,7 +74,7 @@ public final class ControlViews {
         evidence::blockers);
     control.addForSession(
         "evidence",
-        "table_schema text, table_name text, engine text, verdict text, shapes_seen int8, shapes_passed int8, blockers int8, seen_since timestamptz, database text",
+        "table_schema text, table_name text, engine text, verdict text, shapes_seen int8, shapes_passed int8, blockers int8, seen_since timestamptz, database text, reason text",
         evidence::byTable);
     control.addNeeds(
         "needs_engine_a",

@@ -20,6 +20,7 @@ import turntable.metadata.Entries;
 import turntable.proxy.ddl.edit.ClusterSettings;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.drift.Naming;
+import turntable.proxy.spi.Forecast;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
@@ -125,6 +126,7 @@ public final class EngineEvidence {
         readiness.tables().stream().collect(Collectors.toMap(Evidence::tableId, each -> each));
     Map<Long, List<Obstacle>> obstacles =
         readiness.obstacles().stream().collect(Collectors.groupingBy(Obstacle::tableId));
+    TableCode code = new TableCode(session);
     return heads(named).values().stream()
         .flatMap(head ->
             nameOf(head.id(), session).stream()
@@ -132,26 +134,40 @@ public final class EngineEvidence {
                   Evidence evidence =
                       seen.getOrDefault(head.id(), new Evidence(head.id(), 0, 0, 0));
                   List<Obstacle> own = obstacles.getOrDefault(head.id(), List.of());
+                  Verdict verdict = verdict(evidence, own, code);
                   return ControlViews.row(
                       table.schema(),
                       table.name(),
                       ControlViews.lowerCase(head.route().engine()),
-                      verdict(evidence, own),
+                      verdict.name(),
                       evidence.seen(),
                       evidence.passed(),
                       (long) own.size(),
                       evidence.sinceMillis() == 0 ? null : evidence.sinceMillis() * 1_000,
-                      table.database());
+                      table.database(),
+                      verdict.reason());
                 }));
   }
 
-  private static String verdict(Evidence evidence, List<Obstacle> obstacles) {
+  private record Verdict(String name, @Nullable String reason) {}
+
+  private static Verdict verdict(Evidence evidence, List<Obstacle> obstacles, TableCode code) {
+    String refusal = code.refusal(evidence.tableId()).map(Forecast.Gap::describe).orElse(null);
     if (obstacles.stream().anyMatch(Obstacle::writes)) {
-      return "held back";
+      return new Verdict("held back", refusal);
     }
-    return evidence.seen() == 0
-        ? "unseen"
-        : evidence.passed() + obstacles.size() < evidence.seen() ? "partly checked" : "ready";
+    if (refusal != null) {
+      return new Verdict("refused", refusal);
+    }
+    if (evidence.seen() == 0) {
+      return new Verdict("unseen", null);
+    }
+    if (code.isOutOfReach(evidence.tableId())) {
+      return new Verdict(
+          StatementCheck.PARTLY, "its functions are checked only from its own database");
+    }
+    boolean whole = evidence.passed() + obstacles.size() >= evidence.seen();
+    return new Verdict(whole ? "ready" : StatementCheck.PARTLY, null);
   }
 
   private Map<Long, TableHead> heads(Optional<long[]> named) {

@@ -21,6 +21,7 @@ import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Parser;
+import turntable.sql.schema.Routine;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
@@ -33,7 +34,7 @@ import turntable.sql.type.Zones;
 public record StatementCheck(DriftGuard guard, ControllerClient controller) {
   private static final List<Verdict> WORST_FIRST =
       List.of(Verdict.DRIFTED, Verdict.BLOCKED, Verdict.UNCHECKED, Verdict.PASSED);
-  private static final String PARTLY = "partly checked";
+  static final String PARTLY = "partly checked";
 
   private record Finding(String verdict, @Nullable String reason) {}
 
@@ -83,6 +84,8 @@ public record StatementCheck(DriftGuard guard, ControllerClient controller) {
         entries
             .ofKind(Entry.Kind.ROUTINE)
             .filter(entries::isHere)
+            // An extension's function has no body.
+            .filter(each -> each.routine().language() != Routine.Language.C)
             .filter(each ->
                 !PseudoType.isTrigger(each.routine().result())
                     || entries.naming(each).findAny().isPresent())
@@ -103,9 +106,8 @@ public record StatementCheck(DriftGuard guard, ControllerClient controller) {
     List<KnownShape> checked =
         check(foreseen, new Caller("", "routine " + routine.name()), 1, session);
 
-    return foreseen.gaps().stream()
-        .filter(Forecast.Gap::isRefusal)
-        .findFirst()
+    return foreseen
+        .refusal()
         .map(gap -> new Finding("refused", gap.describe()))
         .orElseGet(() -> judge(checked, foreseen.gaps()));
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -86,8 +87,15 @@ final class EngineWork {
     return new Forecast(of(statement, List.of()), gaps, after);
   }
 
+  /** For a routine, or for all of a relation's triggers. */
+  Forecast foresee(Item code) {
+    return code.kind() == Entry.Kind.ROUTINE
+        ? foreseeCalls(code)
+        : new Forecast(insideTriggers(code, _ -> true).toList(), gaps, entries);
+  }
+
   /** A trigger function is read once for each trigger that calls it. */
-  Forecast foresee(Item routine) {
+  private Forecast foreseeCalls(Item routine) {
     if (PseudoType.isTrigger(routine.routine().result())) {
       return new Forecast(
           entries

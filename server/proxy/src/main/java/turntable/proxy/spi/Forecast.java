@@ -1,6 +1,7 @@
 package turntable.proxy.spi;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.statement.Statement;
@@ -15,6 +16,10 @@ import turntable.sql.SqlState;
  * @param after the definitions as it would leave them
  */
 public record Forecast(List<Statement> sent, List<Gap> gaps, Entries after) {
+  public Optional<Gap> refusal() {
+    return gaps.stream().filter(Gap::isRefusal).findFirst();
+  }
+
   /** With no error, the statement is put together at run time. */
   public record Gap(String routine, int line, @Nullable SqlException error) {
     /** Any other error may be gone by then: an earlier line may make a table, say. */

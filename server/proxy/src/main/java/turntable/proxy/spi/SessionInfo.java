@@ -85,7 +85,9 @@ public interface SessionInfo {
    */
   Forecast foresee(Sourced<Statement> statement, @Nullable Entries supposed);
 
-  /** The same for any call of a routine. Its refusals are among the gaps. */
+  /**
+   * The same for any call of a routine, or for a relation's triggers. Refusals are among the gaps.
+   */
   Forecast foresee(Item routine);
 
   /** How many triggers are running, one inside the other. */

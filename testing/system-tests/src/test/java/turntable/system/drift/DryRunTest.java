@@ -186,6 +186,59 @@ class DryRunTest {
     }
   }
 
+  @Test
+  void aTableIsNotReadyIfAFunctionBehindItIsRefused() throws SQLException {
+    billing.run(
+        """
+        CREATE SCHEMA coded;
+        CREATE EXTENSION pgcrypto SCHEMA coded;
+        SET search_path = coded;
+        CREATE FUNCTION bad(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN IF n < 0 THEN PERFORM pg_switch_wal(); END IF; RETURN n; END';
+        CREATE FUNCTION relay(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN RETURN coded.bad(n); END';
+        CREATE FUNCTION general(n anyelement) RETURNS int LANGUAGE plpgsql
+          AS 'BEGIN RETURN coded.bad(n); END';
+        CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM coded.relay(1); RETURN new; END';
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+        CREATE DOMAIN filled AS int DEFAULT relay(1);
+        CREATE DOMAIN over_filled AS filled;
+        CREATE TABLE by_default (n int DEFAULT relay(1));
+        CREATE TABLE by_any_type (n int DEFAULT general(1));
+        CREATE TABLE by_check (n int CHECK (bad(n) > 0));
+        CREATE TABLE by_base_domain (n over_filled);
+        CREATE TABLE by_domain (n filled);
+        CREATE TABLE by_trigger (n int);
+        CREATE TRIGGER f BEFORE DELETE ON by_trigger FOR EACH ROW EXECUTE FUNCTION fire();
+        CREATE TABLE by_condition (n int);
+        CREATE TRIGGER f AFTER UPDATE ON by_condition FOR EACH ROW WHEN (bad(new.n) > 0) EXECUTE FUNCTION pass();
+        CREATE TABLE by_partition (n int) PARTITION BY LIST (n);
+        CREATE TABLE part PARTITION OF by_partition DEFAULT;
+        CREATE TRIGGER f BEFORE DELETE ON part FOR EACH ROW EXECUTE FUNCTION fire();
+        CREATE MATERIALIZED VIEW by_query AS SELECT relay(1) WITH NO DATA;
+        CREATE TABLE sound (n bytea DEFAULT gen_random_bytes(4));
+        CREATE TRIGGER f BEFORE INSERT ON sound FOR EACH ROW EXECUTE FUNCTION pass();
+        RESET search_path
+        """);
+    try {
+      billing.run("TABLE coded.by_default; TABLE coded.by_default; TABLE coded.sound");
+      Shell.Result run = migrate("--to=b", "--dry-run", "--tables=billing.coded.*");
+      assertThat(run.output())
+          .contains("by_default: refused", "With a refused function: 9.", "sound: ready")
+          .doesNotContain("armor");
+      String others =
+          "SELECT table_name FROM turntable.evidence WHERE table_schema = 'coded' AND verdict %s";
+      assertThat(billing.run(others.formatted("<> 'refused'"))).isEqualTo("sound");
+      assertThat(sql.run(others.formatted("= 'ready'"))).isEmpty();
+      billing.run("CREATE OR REPLACE FUNCTION coded.bad(n int) RETURNS int IMMUTABLE RETURN n");
+      assertThat(migrate("--to=b", "--dry-run", "--tables=billing.coded.*").checked())
+          .contains("by_default: ready");
+    } finally {
+      billing.run("DROP SCHEMA coded CASCADE");
+    }
+  }
+
   private static String check(String statement) {
     return sql.answer("CALL turntable.check_statement($q$" + statement + "$q$, 'job', '', 1)");
   }

@@ -41,6 +41,7 @@ final class OlderNamespace implements Namespace {
       Set.of(
           "blockers.database",
           "evidence.database",
+          "evidence.reason",
           "migrations.undoable",
           "moves.database",
           "moves.name_now",
