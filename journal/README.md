@@ -85,6 +85,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Simulating blocking code without changing it](decisions/simulation.md)
 - [Small changes ride in the log](decisions/small-writes.md)
 - [Large statements on a Spark cluster](decisions/spark-cluster.md)
+- [A write waits for the successor of its lost driver](decisions/lost-driver.md)
 - [Splits are ranges of keys](decisions/splits.md)
 - [Each statement's speed](decisions/statement-speed.md)
 - [A CI that does not fail by chance](decisions/steady-ci.md)
