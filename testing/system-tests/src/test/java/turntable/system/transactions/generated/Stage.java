@@ -3,14 +3,11 @@ package turntable.system.transactions.generated;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
-import turntable.bench.faults.work.Workload;
 import turntable.client.Endpoint;
 import turntable.system.Replay;
 
 /** The connections on which one script after another is played, each in a new schema. */
 final class Stage implements AutoCloseable {
-  private static final int ATTEMPTS = 3;
-
   private final Endpoint tested;
   private final Endpoint oracle;
   private final LockWaits waits;
@@ -42,23 +39,16 @@ final class Stage implements AutoCloseable {
     return sessions.stream().flatMap(session -> Stream.of(session.tested, session.oracle));
   }
 
-  /** A wait or a refusal during a stall of the machine counts only if it comes again. */
+  /** A failure stands even if the machine stalled meanwhile, but its transcript then says so. */
   Verdict play(Script script, Tally tally) {
-    for (int attempt = 1; ; attempt++) {
-      long start = System.nanoTime();
-      Verdict verdict = playOnce(script, tally);
-      if (!(verdict instanceof Verdict.Wrong wrong)
-          || !wrong.mayComeFromStall()
-          || !stalls.since(start)
-          || attempt == ATTEMPTS) {
-        return verdict;
-      }
-      tally.add("played again, as the machine stalled during " + wrong.kind());
-      Workload.pause(Stalls.AFTERMATH);
-    }
+    long start = System.nanoTime();
+    Verdict verdict = playInNewSchema(script, tally);
+    return verdict instanceof Verdict.Wrong(String kind, String transcript) && stalls.since(start)
+        ? new Verdict.Wrong(kind, transcript + "\n# The machine stood still during this play.")
+        : verdict;
   }
 
-  private Verdict playOnce(Script script, Tally tally) {
+  private Verdict playInNewSchema(Script script, Tally tally) {
     String schema = "play_" + UUID.randomUUID().toString().substring(24);
     Replay replay = script.detour().map(detour -> new Replay(detour, schema)).orElse(null);
     for (Link link : links(sessions).toList()) {

@@ -13,7 +13,7 @@ final class Stalls implements AutoCloseable {
   private static final Duration STALL = Duration.ofMillis(400);
 
   /** Nodes need a while to trust each other again. */
-  static final Duration AFTERMATH = Duration.ofSeconds(3);
+  private static final Duration AFTERMATH = Duration.ofSeconds(3);
 
   private final AtomicLong troubledUntil = new AtomicLong(System.nanoTime());
   private final Thread watch = Thread.ofPlatform().daemon().start(this::watch);

@@ -14,11 +14,5 @@ sealed interface Verdict {
    * @param kind is alike for like faults, and stays the same while a script is shrunk
    * @param transcript what was played, with its answers as comments
    */
-  record Wrong(String kind, String transcript) implements Verdict {
-    /** A stall may cost a lock, and so change who waits. It never excuses other rows. */
-    boolean mayComeFromStall() {
-      return !kind.startsWith("at the end")
-          && kind.matches(".*(: (waits|error 40001)|, not (waits|error 55P03|error 40P01)).*");
-    }
-  }
+  record Wrong(String kind, String transcript) implements Verdict {}
 }
