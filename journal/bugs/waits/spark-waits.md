@@ -11,5 +11,5 @@ A node notes in its directory that it runs. Only a start that finds no such note
 
 **Cost.** A job under `on` gets `40001` where it used to outlast a crash. An executor that pauses for 7 seconds is replaced, and all are if the batch node does. A failed fetch is not tried again, so its rows are computed anew.
 
-**Test.** `SparkWaitsTest`, and `SparkClusterTest.aJobWaitsTenSecondsAtMost`. `aLostDriverCostsOnlyTime` demanded the long wait. It now sends a refused write again, which must count once.
+**Test.** `SparkWaitsTest`, and `SparkClusterTest.aJobWaitsTenSecondsAtMost`. `aLostDriverCostsOnlyTime` demanded the long wait. For a while it sent a refused write again; it is [restored](../../decisions/lost-driver.md).
 That class freezes executors to hold jobs still, so it sets the former 30 seconds for itself.

@@ -27,6 +27,13 @@ public final class BatchProtocol {
   public static final Method<Method.Nothing, Method.Nothing> STARTING =
       Method.of("batch.starting", Method.Nothing.class, Method.Nothing.class);
 
+  /** The first cluster version with {@link #RECOVERING}. */
+  public static final int RECOVERING_SINCE = 7;
+
+  /** As {@link #STARTING}, during the batch node's start after a failure. */
+  public static final Method<Method.Nothing, Method.Nothing> RECOVERING =
+      Method.of("batch.recovering", Method.Nothing.class, Method.Nothing.class);
+
   /** Whether all the executors that are due take tasks. */
   public static final Method<Method.Nothing, Boolean> STAFFED =
       Method.of("batch.staffed", Method.Nothing.class, Boolean.class);

@@ -126,7 +126,7 @@ public record SparkNodes(
     }
   }
 
-  /** Returns whether this start is planned. After a failure, no statement may wait for it. */
+  /** Returns whether this start is planned. After a failure, no new statement may wait for it. */
   private boolean noteRunning() throws IOException {
     Path note = directory.dataDirectory(self).resolve("running");
     boolean planned = !Files.exists(note);
@@ -141,6 +141,8 @@ public record SparkNodes(
     boolean planned = noteRunning();
     if (planned) {
       BatchStart.announce(transport, catalog, member);
+    } else {
+      BatchStart.announceRecovery(transport, catalog, member);
     }
     int executorMb =
         cluster.withRole(Role.SPARK_WORKER).stream()

@@ -73,6 +73,9 @@ public final class BatchCall {
   /** The end of the patience with the batch node's last silence. */
   private Deadline awaitedUntil = Deadline.after(Duration.ZERO);
 
+  /** The batch node that first took the job. */
+  private @Nullable Member begunOn;
+
   public BatchCall(Execution execution, PlannedQuery query) {
     this.execution = execution;
     this.query = query;
@@ -125,7 +128,8 @@ public final class BatchCall {
             return instead(refused(why));
           }
           // A batch node that has just come back has no executor yet.
-          case BatchProtocol.Unavailable _ when insists() && !awaitedUntil.passed() -> {}
+          case BatchProtocol.Unavailable _
+              when insists() && (!awaitedUntil.passed() || isBeingRecovered()) -> {}
           case BatchProtocol.Unavailable(String why) -> {
             return instead(
                 new SqlException(
@@ -157,6 +161,18 @@ public final class BatchCall {
 
   private boolean insists() {
     return job.terms().batchRows() == Terms.ALWAYS_BATCH;
+  }
+
+  /**
+   * Whether this is a write whose batch node was lost, and the successor is heard to be starting.
+   * Only large writes come here, and a refusal would cost their transactions all that work. A read
+   * may be short, so it is refused in time.
+   */
+  private boolean isBeingRecovered() {
+    return execution.statement().program() instanceof Program.Write
+        && begunOn != null
+        && !begunOn.equals(node(services))
+        && services.batchStart().isRecovering();
   }
 
   /** One job, and what has come of it so far. */
@@ -270,6 +286,9 @@ public final class BatchCall {
                     .transport()
                     .call(node.address(), method, request, Deadline.after(callWait));
         if (reply != null && succeeds(reply)) {
+          if (begunOn == null) {
+            begunOn = node;
+          }
           patience = Deadline.after(insists() ? WAIT_FOR_RESTART : WAIT_FOR_ANY);
           return reply.join();
         }
@@ -277,7 +296,8 @@ public final class BatchCall {
             new CompletableFuture<>().orTimeout(RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS));
         awaitedUntil = patience;
         callWait = patience.remainingNanos() < CALL_WAIT.toNanos() ? LAST_CALL_WAIT : CALL_WAIT;
-      } while (!patience.passed() || (insists() && services.batchStart().isUnderWay()));
+      } while (!patience.passed()
+          || (insists() && (services.batchStart().isUnderWay() || isBeingRecovered())));
       return null;
     } finally {
       job.setIdle(false);

@@ -504,20 +504,9 @@ class SparkClusterTest {
   void aLostDriverCostsOnlyTime() {
     CompletableFuture<String> write = startLong("UPDATE t SET v = v + 1 WHERE " + SLOWLY);
     awaitJob("tasks > 0");
-    // The job waits 8 seconds from the last answer, which may be half a second old.
-    Deadline patience = Deadline.after(Duration.ofSeconds(7));
-    CompletableFuture<Boolean> refusedEarly =
-        write.thenApply(first -> first.equals("error 40001") && !patience.passed());
     cluster.signal("KILL", "batch-1");
     cluster.turntable("node", "start", "batch-1").checked();
-    String answer = write.join();
-    assertThat(refusedEarly.join()).as("refused before its wait was over").isFalse();
-    // A refusal must have had no effect, or rows would gain two.
-    for (Deadline end = Deadline.after(Duration.ofMinutes(1));
-        answer.equals("error 40001") && !end.passed(); ) {
-      answer = batch.run("UPDATE t SET v = v + 1 WHERE " + SLOWLY);
-    }
-    assertThat(answer).isEqualTo(oracle.must("UPDATE t SET v = v + 1"));
+    assertThat(write.join()).isEqualTo(oracle.must("UPDATE t SET v = v + 1"));
     requireSameRows("t");
   }
 

@@ -16,6 +16,7 @@ import turntable.system.ProcessCluster;
 @EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
 class SparkWaitsTest {
   private static final String COUNT = "SELECT count(*) FROM t";
+  private static final String WRITE = "UPDATE t SET id = id + 1";
 
   @Test
   void aRestartFailsNoJobAndAFailureHoldsNoneForOverTenSeconds(@TempDir Path root)
@@ -34,14 +35,19 @@ class SparkWaitsTest {
           "CREATE TABLE t AS SELECT generate_series(1, 50000) id",
           "ALTER TABLE t SET ENGINE b",
           "SET turntable.batch = on",
-          COUNT);
+          COUNT,
+          WRITE);
       cluster.turntable("restart", "spark-worker-1").checked();
       assertThat(client.run(COUNT)).isEqualTo("50000");
 
       ProcessHandle executor =
           processOf(cluster, "spark-worker-1").children().findFirst().orElseThrow();
-      freezeBatchNodeUnderAJob(cluster, client, executor);
+      freezeBatchNodeUnderJobs(cluster, client, executor);
       assertThat(client.must(COUNT)).isEqualTo("50000");
+      assertThat(client.must("SET turntable.engine = a", "SELECT min(id) FROM t"))
+          .as("the refused write had no effect")
+          .isEqualTo("2");
+      client.must("RESET turntable.engine");
       assertThat(executor.isAlive()).as("the executor outlasts the batch node's pause").isTrue();
 
       cluster.signal("STOP", "spark-worker-1");
@@ -59,18 +65,24 @@ class SparkWaitsTest {
     }
   }
 
-  /** The executor is frozen first, so that the job is still running. */
-  private static void freezeBatchNodeUnderAJob(
+  /** The executor is frozen first, so that the jobs are still running. */
+  private static void freezeBatchNodeUnderJobs(
       ProcessCluster cluster, Client client, ProcessHandle executor) throws SQLException {
     ProcessHandle node = processOf(cluster, "batch-1");
-    try (Client other = new Client(cluster.connect())) {
+    try (Client other = new Client(cluster.connect());
+        Client writer = new Client(cluster.connect())) {
+      writer.must("SET turntable.batch = on");
       signal("STOP", executor);
+      CompletableFuture<String> write = writer.start(WRITE);
       CompletableFuture<String> job = client.start(COUNT);
-      while (other.must("SELECT count(*) FROM turntable.batch_jobs WHERE tasks > 0").equals("0")) {
+      while (!other.must("SELECT count(*) FROM turntable.batch_jobs WHERE tasks > 0").equals("2")) {
         assertThat(job).isNotDone();
+        assertThat(write).isNotDone();
       }
       signal("STOP", node);
-      requireSoon(job, "error 40001");
+      requireSoon(
+          job.thenCombine(write, (read, written) -> read + ", " + written),
+          "error 40001, error 40001");
     } finally {
       signal("CONT", executor);
       signal("CONT", node);
