@@ -46,6 +46,7 @@ class LongWorkTest {
     memory.pauseBy(steps::incrementAndGet);
     memory.during(
         () -> run("WITH t AS (SELECT id, " + CROWDED + " crowded FROM n) " + sql, plan -> plan));
+    memory.finish();
     assertThat(steps).hasValueGreaterThan(100);
   }
 
