@@ -51,3 +51,16 @@ The only such drill in fd38b102 had slow links, and freezes nothing.
 The product passes with the old balancer, and the old drill still catches the fault that it is there for.
 
 **Gap.** The two stutter drills, which are newer, do not notice on their one seed that a proxy keeps its clients. So no test covers the use of `keepsStalling` in `Dismissal`.
+
+## Scripts that were played again
+
+`GeneratedInterleavingsTest` gave a script up to three tries if it failed while the machine stood still. It now has one, and the transcript mentions the stall. Its 788 scripts passed in one run.
+
+## The refusal in `S3ClusterTest`
+
+It did not come again, even beside 40 busy loops on two cores, where the load took 10.9 s. But the load has a fixed wait: it takes 3.0 s, and the next one 0.45 s.
+
+It is the first upload after a new key. The node still signs with the old one, and SeaweedFS refuses without reading the body. The SDK sees only a broken connection, and sends it four times in 2.6 s.
+Only then does `S3Store.refusalBehind` learn of the refusal, so that the key is read again. Those seconds count against the request's patience of 6, which makes them the likeliest cause.
+
+**Not fixed.** Asking for the refusal after the first broken attempt would save about 2 s.
