@@ -1,0 +1,24 @@
+# A piece that is rolled back, or lacks a parent
+
+**Problem.** A transaction that ends in `ROLLBACK`, or whose foreign key finds no parent, leaves the [one-piece path](one-piece-commits.md) and holds the busy row statement by statement.
+One such in a hundred about halves everyone's rate. A first prototype that answered them inside the batch acknowledged work that it had not saved. So the rules were modelled. They are not built yet.
+
+| Option | Verdict |
+| --- | --- |
+| Answer at once, since nothing is saved | Its answers come from links that may yet be rejected, and from a writer that may be deposed (`NO_WAITING`) |
+| Wait for the links before it, and send nothing to the log | A deposed writer answers from old rows (`NO_CONFIRMING`), and the serial that the client saw is given again (`NO_LASTING_DRAW`) |
+| An empty link on the chain, whose commit draws the serials | Chosen. It costs what a saved piece does, and holds the row no longer. |
+
+`testing/model/undone.pml` has two pieces, a client that inserts the parent and draws, a cancel, and a writer that is deposed without knowing. All 165,274 states hold. With three pieces the search did not end in 100 s.
+
+| Rule | Taken out by | What Spin then finds |
+| --- | --- | --- |
+| The next piece does not see an undone piece's rows | `NO_UNDOING` | A fee that never was |
+| A missing parent's key stays locked until the outcome | `NO_GLANCE` | The piece sees a later fee, and not a parent that came before it |
+| The error takes the place of its statement's answer | `NO_REPLACING` | Unsaved work is acknowledged |
+| Answers wait for the outcome | `NO_WAITING` | A serial is given twice |
+| The empty commit is fenced | `NO_CONFIRMING` | The piece misses an acknowledged commit |
+| It is a link, and falls with those before it | `NO_EMPTY_LINK` | A dirty read |
+| It draws what the client was told | `NO_LASTING_DRAW` | A serial is given twice |
+
+The lock on the missing key is easy to miss. The parent *was* missing when the writer looked. But the fee that the piece read belongs to a link that had not committed by then, and the parent can commit first.
