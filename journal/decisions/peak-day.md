@@ -15,7 +15,21 @@ payment answered before another was sent comes first, that each decline was due,
 
 It runs at the end, so a run keeps about 200 bytes for each payment. One generator sends all payments, since it must know them all.
 
-`BenchCheckerTest` passes all three styles on PostgreSQL, and catches eight kinds of tampering by triggers there.
+`BenchCheckerTest` passes all styles on PostgreSQL, and catches eight kinds of tampering by triggers there.
+
+## Untidy payments
+
+The first generator sent only perfect payments, which made 9,000 a second while ordinary ledgers made a few hundred. So by default it now sends what they do, and `--tidy` gives the old best case.
+
+| Question | Choice |
+| --- | --- |
+| What checks a payment that is rolled back? | It was told its entries' ids while it held its accounts, so the replay gives it a turn too. Its balances must fit there, and nobody else may get those ids. Only checking that it left no row would pass a dirty read. |
+| What checks the triggers? | The replay works out each account's history, with each payment's `now()`, and compares a digest of it with the table's. Keeping the rows would double the generator's memory. |
+| How do the tables come to be on different engines? | A timer flips one of the four each second, and the migration leaves them out. Flipping them in turn before the migration would have split them for three seconds of a long move. A migration that moves related tables together must not hide the cost. |
+
+`BenchCheckerTest` has five more kinds of tampering for these.
+
+## Details
 
 A client that sends literals does not use `PreparedStatement` for a transaction in one piece. We expect pgJDBC to cut a text with parameters at its semicolons, and to send each part as a
 string of its own; that was not traced.

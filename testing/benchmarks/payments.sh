@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: testing/benchmarks/payments.sh SERVER STEP...
 # The peak day's payments alone, on a new `turntable` or on `replicated`, which is PostgreSQL with two standbys.
-# That has no pooler, so give it few connections. STYLE is piece, function or orm.
+# That has no pooler, so give it few connections. STYLE is piece, serializable, function or orm. TIDY=1 makes them tidy.
 #   STYLE:N         N payments a second, and then the same while their tables keep flipping
 #   steady-STYLE:N  without the flips. Offer more than it can serve to find its best rate
 # ROUND_TRIP_US, 1000 by default, holds between all processes. Unless it is 0, that needs root and a C compiler.
@@ -33,7 +33,7 @@ for step in "${@:2}"; do
   IFS=: read -r style rate count <<<"${step#steady-}"
   move=(--during "${DURING:-12}" --after 0)
   [[ $step != steady-* ]] || move=(--move none)
-  bench "$step" --schema payments --tables 2 --rows 1000 --mix payments --payments "$style" --rate "$rate" \
+  bench "$step" --schema payments --tables 2 --rows 1000 --mix payments --payments "$style" --rate "$rate" ${TIDY:+--tidy} \
     --connections "${count:-$connections}" --warm-up "$warm_up" --before "${BEFORE:-3}" "${move[@]}" || status=1
   warm_up=1
 done

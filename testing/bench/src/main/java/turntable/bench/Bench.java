@@ -28,7 +28,6 @@ import turntable.bench.client.Client;
 import turntable.bench.client.Lane;
 import turntable.bench.data.Dataset;
 import turntable.bench.data.Loader;
-import turntable.bench.data.Table;
 import turntable.bench.payment.PaymentTables;
 import turntable.bench.payment.Payments;
 import turntable.bench.work.Operation.Kind;
@@ -111,7 +110,8 @@ public final class Bench {
             .mapToObj(number ->
                 new Client(
                     endpoint,
-                    number,
+                    // Only those with even numbers prepare their statements.
+                    options.tidy && options.mix == Workload.Mix.PAYMENTS ? 2 * number : number,
                     setUp,
                     !options.unnamed,
                     lanes.isEmpty() ? null : lanes.get(number / Client.KINDS % lanes.size())))
@@ -161,7 +161,7 @@ public final class Bench {
 
   private Payments openPayments() throws SQLException {
     try (Connection connection = endpoint.connect()) {
-      return new Payments(connection, options.schema(), options.payments);
+      return new Payments(connection, options.schema(), options.payments, options.tidy);
     }
   }
 
@@ -234,12 +234,22 @@ public final class Bench {
   private void move(Traffic traffic) throws SQLException {
     String destination = options.move.name().toLowerCase(Locale.ROOT);
     long from = traffic.nowMicros();
-    moveTo(destination, traffic);
-    while (traffic.nowMicros() - from < TimeUnit.SECONDS.toMicros(options.during)) {
-      moveTo(destination.equals("a") ? "b" : "a", traffic);
+    try (PaymentFlips _ =
+        paymentsMoveApart()
+            ? new PaymentFlips(
+                endpoint, new PaymentTables(options.schema()), destination, options.seed, findings)
+            : null) {
       moveTo(destination, traffic);
+      while (traffic.nowMicros() - from < TimeUnit.SECONDS.toMicros(options.during)) {
+        moveTo(destination.equals("a") ? "b" : "a", traffic);
+        moveTo(destination, traffic);
+      }
     }
     periods.add(new Period("During the move", from, traffic.nowMicros()));
+  }
+
+  private boolean paymentsMoveApart() {
+    return options.mix.hasPayments() && !options.tidy;
   }
 
   private void moveTo(String engine, Traffic traffic) throws SQLException {
@@ -267,7 +277,8 @@ public final class Bench {
         Move.run(
             endpoint,
             engine,
-            options.schema() + ".*",
+            // Only the numbered tables have an underscore.
+            options.schema() + (paymentsMoveApart() ? ".*_*" : ".*"),
             status ->
                 progress.show(
                     "Moving to " + engine, status.moved(), status.total(), checked(traffic)));
@@ -351,9 +362,13 @@ public final class Bench {
     try (Connection connection = endpoint.connect()) {
       Map<String, List<Long>> byName = Move.flipTimes(connection, options.schema());
       List<List<Long>> flips =
-          Stream.<Table>concat(
-                  Stream.of(new PaymentTables(options.schema())), tables.stream().map(Books::table))
-              .map(table -> byName.getOrDefault(table.name(), List.of()))
+          Stream.concat(
+                  Stream.of(PaymentTables.NAMES),
+                  tables.stream().map(books -> List.of(books.table().name())))
+              .map(names ->
+                  names.stream()
+                      .flatMap(name -> byName.getOrDefault(name, List.of()).stream())
+                      .toList())
               .toList();
       return sample ->
           Stream.concat(flips.get(sample.table()).stream(), flips.get(sample.otherTable()).stream())

@@ -29,8 +29,20 @@ public final class BenchOptions {
           "ledgerline, peak_day, payments, indexed, no_transfers, one_table, hot_row or long_jobs.")
   Workload.Mix mix = Workload.Mix.LEDGERLINE;
 
-  @Option(names = "--payments", description = "How payments are sent: piece, function or orm.")
+  @Option(
+      names = "--payments",
+      description = "How payments are sent: piece, serializable, function or orm.")
   Style payments = Style.PIECE;
+
+  /**
+   * Shows the most that payments can reach. Off, since real ledgers are untidy; turn it on to see
+   * what that costs. See journal/decisions/peak-day.md.
+   */
+  @Option(
+      names = "--tidy",
+      description =
+          "Payments have no triggers and make no mistakes, and their tables move together.")
+  boolean tidy;
 
   @Option(names = "--tables", description = "How many tables.")
   int tables = 40_000;

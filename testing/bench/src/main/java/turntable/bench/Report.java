@@ -123,7 +123,7 @@ public record Report(
       lines.put("dashboards", phase.dashboards());
       lines.put("catalog queries", phase.catalog());
       lines.put("payments", phase.payments().paid());
-      lines.put("declined or repeated", phase.payments().unpaid());
+      lines.put("payments not saved", phase.payments().unpaid());
       lines.put("generator's lateness", phase.lateness());
       lines.forEach((label, waits) -> text.append(waits.count() == 0 ? "" : waits.line(label)));
     }

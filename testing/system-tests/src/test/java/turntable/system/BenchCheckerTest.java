@@ -3,6 +3,7 @@ package turntable.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,6 +130,14 @@ class BenchCheckerTest {
     assertThat(payments.unpaid().count()).isPositive();
   }
 
+  @Test
+  void tidyAndUntidyPaymentsTakeTurnsOnTheSameTables() throws Exception {
+    for (String mix : List.of("PAYMENTS", "PAYMENTS --tidy", "PAYMENTS")) {
+      Report report = run("by_turns", 1, mix);
+      assertThat(report.passed()).as(report.text()).isTrue();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -143,6 +152,11 @@ class BenchCheckerTest {
           declining   | INSERT ON payments | RAISE check_violation                                           | would have overdrawn
           not_saved   | INSERT ON payments | RAISE unique_violation                                          | the acknowledged payment
           overdrawing | UPDATE ON accounts | NEW.cents := greatest(NEW.cents, 0)                             | overdraws no account
+          old_stamp   | UPDATE ON accounts | NEW.changed_at := OLD.changed_at                                | the history of account
+          lost_change | INSERT ON history  | IF mod(NEW.id, 100) = 0 THEN RETURN NULL; END IF                | the history of account
+          any_parent  | INSERT ON entries  | NEW.account := abs(NEW.account)                                 | passes its foreign key
+          no_parent   | INSERT ON entries  | IF NEW.id = 90 THEN NEW.account := -1; END IF                   | lacks a parent
+          undone_draw | INSERT ON entries  | NEW.id := (SELECT coalesce(max(id), 0) + 1 FROM undone_draw.entries) | is drawn once
           """)
   void catchesTamperedPayments(String schema, String event, String tampering, String complaint)
       throws Exception {

@@ -119,10 +119,18 @@ public final class Client implements AutoCloseable {
 
   /** Runs statements one by one, and commits them. The driver sends BEGIN with the first. */
   public <T> T inTransaction(Work<T> work) throws SQLException {
+    return inTransaction(work, true);
+  }
+
+  /** The same, but it ends in a rollback unless it {@code commits}. */
+  public <T> T inTransaction(Work<T> work, boolean commits) throws SQLException {
     Connection open = connection();
     open.setAutoCommit(false);
     try {
       T result = work.run();
+      if (!commits) {
+        open.rollback();
+      }
       open.setAutoCommit(true);
       return result;
     } catch (SQLException e) {
@@ -142,8 +150,20 @@ public final class Client implements AutoCloseable {
    */
   public Statement sendInOnePiece(String statements, @Nullable Object... parameters)
       throws SQLException {
-    boolean explicit = number / 2 % 2 == 0;
-    String sql = explicit ? "BEGIN; " + statements + "; COMMIT" : statements;
+    return number / 2 % 2 == 0
+        ? sendBlock("BEGIN", statements, "COMMIT", parameters)
+        : sendAtOnce(statements, false, parameters);
+  }
+
+  /** The same between two commands that are always spelled out. */
+  public Statement sendBlock(
+      String begin, String statements, String end, @Nullable Object... parameters)
+      throws SQLException {
+    return sendAtOnce(begin + "; " + statements + "; " + end, true, parameters);
+  }
+
+  private Statement sendAtOnce(String sql, boolean explicit, @Nullable Object[] parameters)
+      throws SQLException {
     Statement statement = prepares() ? prepare(sql, parameters) : connection().createStatement();
     try {
       if (statement instanceof PreparedStatement pipeline) {

@@ -14,22 +14,33 @@ public final class Order {
   /** For each posting, the balance that it left and the id of its entry. */
   record Receipt(long[] balances, long[] entries) {}
 
-  /** Times are on the books' clock, and {@link #NEVER} for what has not happened. */
+  /**
+   * Times are on the books' clock, and {@link #NEVER} for what has not happened. {@code paidBy} is
+   * when the receipt came, even if the payment was then rolled back.
+   */
   record Heard(
-      long sentAt, long savedBy, long declinedBy, boolean doubted, @Nullable Receipt receipt) {}
+      long sentAt,
+      long paidBy,
+      long savedBy,
+      long declinedBy,
+      boolean doubted,
+      @Nullable Receipt receipt) {}
 
   private final UUID key;
   private final int payer;
   private final int payee;
   private final int cents;
+  private final Course course;
 
   private long sentAt = NEVER;
+  private long paidBy = NEVER;
   private long savedBy = NEVER;
   private long declinedBy = NEVER;
   private boolean doubted;
   private @Nullable Receipt receipt;
 
-  Order(UUID key, int payer, int payee, int cents) {
+  Order(UUID key, int payer, int payee, int cents, Course course) {
+    this.course = course;
     this.key = key;
     this.payer = payer;
     this.payee = payee;
@@ -40,10 +51,14 @@ public final class Order {
     return key;
   }
 
+  public Course course() {
+    return course;
+  }
+
   int account(int posting) {
     return switch (posting) {
       case 0 -> payer;
-      case 1 -> payee;
+      case 1 -> course == Course.MISSING_PARENT ? PaymentTables.NO_ACCOUNT : payee;
       default -> PaymentTables.FEE_ACCOUNT;
     };
   }
@@ -64,7 +79,10 @@ public final class Order {
   synchronized void paid(Receipt given, long now) {
     WrongAnswer.expect(true, receipt == null, () -> this + " is paid only once");
     receipt = given;
-    foundSaved(now);
+    paidBy = now;
+    if (course.commits()) {
+      foundSaved(now);
+    }
   }
 
   synchronized void foundSaved(long now) {
@@ -80,7 +98,7 @@ public final class Order {
   }
 
   synchronized Heard heard() {
-    return new Heard(sentAt, savedBy, declinedBy, doubted, receipt);
+    return new Heard(sentAt, paidBy, savedBy, declinedBy, doubted, receipt);
   }
 
   @Override

@@ -7,16 +7,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
 import turntable.client.Endpoint;
 
 /** One run's payments: sends them, notes each answer, and audits them all at the end. */
 public final class Payments {
   private static final String DUPLICATE_KEY = "23505";
+  private static final String MISSING_PARENT = "23503";
   private static final String CHECK_VIOLATION = "23514";
 
   private final PaymentTables tables;
   private final Style style;
+  private final boolean tidy;
   private final Teller teller;
   private final Standing opening;
   private final SplittableRandom keys;
@@ -26,11 +29,13 @@ public final class Payments {
   private final List<Order> orders = new ArrayList<>();
 
   /** Creates the tables, or starts from what an earlier run left in them. */
-  public Payments(Connection connection, String schema, Style style) throws SQLException {
+  public Payments(Connection connection, String schema, Style style, boolean tidy)
+      throws SQLException {
+    this.tidy = tidy;
     this.style = style;
     tables = new PaymentTables(schema);
     teller = new Teller(schema, style);
-    tables.create(connection);
+    tables.create(connection, tidy);
     teller.install(connection);
     opening = Standing.read(connection, schema);
     keys = new SplittableRandom(opening.lastEntry());
@@ -44,23 +49,30 @@ public final class Payments {
     return style;
   }
 
+  public boolean areTidy() {
+    return tidy;
+  }
+
   /** Customers and merchants are each counted from one. */
-  public synchronized Order order(int customer, int merchant, int cents) {
+  public synchronized Order order(int customer, int merchant, int cents, Course course) {
     UUID key = new UUID(keys.nextLong(), orders.size());
-    orders.add(new Order(key, PaymentTables.MERCHANTS + customer, merchant, cents));
+    orders.add(new Order(key, PaymentTables.MERCHANTS + customer, merchant, cents, course));
     return orders.getLast();
   }
 
-  /** Returns false if it was declined, or had been paid already. It is safe to send again. */
+  /** Returns whether this sending has committed it. It is safe to send again. */
   public boolean send(Client client, Order order) throws SQLException {
     order.sent(clock.incrementAndGet());
     try {
       order.paid(teller.pay(client, order), clock.incrementAndGet());
-      return true;
+      return order.course().commits();
     } catch (SQLException e) {
       switch (e.getSQLState()) {
         case DUPLICATE_KEY -> order.foundSaved(clock.incrementAndGet());
         case CHECK_VIOLATION -> order.declined(clock.incrementAndGet());
+        case MISSING_PARENT ->
+            WrongAnswer.expect(
+                Course.MISSING_PARENT, order.course(), () -> order + " lacks a parent");
         case null, default -> {
           if (Endpoint.isDoubt(e) && !Endpoint.isHandOver(e)) {
             order.doubted();
@@ -74,6 +86,6 @@ public final class Payments {
 
   /** Throws WrongAnswer unless one serial order explains the tables and every answer. */
   public synchronized void audit(Connection connection) throws SQLException {
-    new Replay(opening, orders).verify(connection, tables.schema());
+    new Replay(opening, orders, !tidy).verify(connection, tables.schema());
   }
 }

@@ -1,5 +1,6 @@
 package turntable.bench.payment;
 
+import static java.util.Objects.requireNonNull;
 import static turntable.bench.check.WrongAnswer.expect;
 import static turntable.bench.payment.Order.NEVER;
 import static turntable.bench.payment.Order.POSTINGS;
@@ -8,12 +9,17 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Audit;
 import turntable.bench.payment.Order.Heard;
 import turntable.bench.payment.Order.Receipt;
@@ -24,16 +30,34 @@ final class Replay {
   private final List<Order> orders;
   private final long[] balances;
   private final BitSet saved = new BitSet();
+  private final boolean hasTriggers;
+  private final History history = new History();
+
+  /** Those that were rolled back after their answers, by the ids that they were given. */
+  private final Queue<Order> undone =
+      new PriorityQueue<>(Comparator.comparingLong(order -> receiptOf(order).entries()[0]));
+
+  /** The highest id so far, of a saved entry or not. */
+  private long lastDrawn;
+
   private long entries;
   private long lastEntry;
   private int lastOrder;
   private long latestSent;
 
-  Replay(Standing opening, List<Order> orders) {
+  Replay(Standing opening, List<Order> orders, boolean hasTriggers) {
+    this.hasTriggers = hasTriggers;
     this.opening = opening;
     this.orders = orders;
     balances = opening.balances().clone();
-    lastEntry = opening.lastEntry();
+    lastDrawn = lastEntry = opening.lastEntry();
+    orders.stream()
+        .filter(order -> !order.course().commits() && order.heard().receipt() != null)
+        .forEach(undone::add);
+  }
+
+  private static Receipt receiptOf(Order order) {
+    return requireNonNull(order.heard().receipt());
   }
 
   void verify(Connection connection, String schema) throws SQLException {
@@ -43,15 +67,59 @@ final class Replay {
         ResultSet rows =
             Audit.query(
                 statement,
-                "SELECT id, payment, account, cents FROM %s.entries WHERE id > %s ORDER BY id LIMIT 50000"
+                """
+                SELECT id, payment, account, cents, made_at
+                FROM (SELECT * FROM %1$s.entries WHERE id > %2$s ORDER BY id LIMIT 50000) page
+                  LEFT JOIN %1$s.payments ON key = payment ORDER BY id
+                """
                     .formatted(schema, lastEntry));
         while (rows.next()) {
           play(rows.getLong(1), rows.getObject(2, UUID.class), rows.getInt(3), rows.getLong(4));
+          recordInHistory(rows.getInt(3), rows.getLong(4), rows.getObject(5, OffsetDateTime.class));
         }
       }
+      playUndoneBefore(Long.MAX_VALUE);
+      verifyAnswers();
+      verifyClosing(Standing.read(connection, schema));
+      history.verify(statement, schema, opening.lastHistory());
     }
-    verifyAnswers();
-    verifyClosing(Standing.read(connection, schema));
+  }
+
+  private void recordInHistory(int account, long cents, @Nullable OffsetDateTime madeAt) {
+    expect(true, madeAt != null, () -> "entry " + lastEntry + " has its idempotency key");
+    if (hasTriggers) {
+      history.add(account, balances[account] - cents, balances[account], requireNonNull(madeAt));
+    }
+  }
+
+  /** One that was rolled back held its accounts too, so it has a place in the order. */
+  private void playUndoneBefore(long id) {
+    while (!undone.isEmpty() && receiptOf(undone.element()).entries()[0] <= id) {
+      Order order = undone.remove();
+      Receipt receipt = receiptOf(order);
+      takeTurn(order, order.heard().paidBy());
+      for (int posting = 0; posting < POSTINGS; posting++) {
+        int account = order.account(posting);
+        draw(receipt.entries()[posting]);
+        expect(
+            balances[account] + order.change(posting),
+            receipt.balances()[posting],
+            () -> "the balance of account " + account + " returned by the rolled-back " + order);
+      }
+    }
+  }
+
+  private void draw(long id) {
+    expect(true, id > lastDrawn, () -> "id " + id + " is drawn once, and in its payment's turn");
+    lastDrawn = id;
+  }
+
+  private void takeTurn(Order order, long answeredBy) {
+    latestSent = Math.max(latestSent, order.heard().sentAt());
+    expect(
+        true,
+        answeredBy > latestSent,
+        () -> order + " comes before those that were sent after its answer");
   }
 
   private void play(long id, UUID key, int account, long cents) {
@@ -64,8 +132,10 @@ final class Replay {
     Heard heard = order.heard();
     int posting = (int) (entries++ % POSTINGS);
     if (posting == 0) {
+      playUndoneBefore(id);
       begin(number, order, heard);
     }
+    draw(id);
     expect(
         List.of(lastOrder, order.account(posting), order.change(posting)),
         List.of(number, account, cents),
@@ -85,17 +155,14 @@ final class Replay {
 
   private void begin(int number, Order order, Heard heard) {
     expect(false, saved.get(number), () -> order + " is saved twice");
+    expect(true, order.course().commits(), () -> "the saved " + order + " was committed");
     saved.set(number);
     lastOrder = number;
     expect(
         true,
         heard.receipt() != null || heard.doubted(),
         () -> "the saved " + order + " was acknowledged or in doubt");
-    latestSent = Math.max(latestSent, heard.sentAt());
-    expect(
-        true,
-        heard.savedBy() > latestSent,
-        () -> order + " comes before those that were sent after its answer");
+    takeTurn(order, heard.savedBy());
   }
 
   /** Customers only pay, so a debit is rightly declined if those sent by then left too little. */

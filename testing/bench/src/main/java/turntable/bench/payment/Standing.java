@@ -7,7 +7,7 @@ import java.sql.Statement;
 import turntable.bench.check.Audit;
 
 /** What the tables hold while no payment is under way. */
-record Standing(long[] balances, long keys, long entries, long lastEntry) {
+record Standing(long[] balances, long keys, long entries, long lastEntry, long lastHistory) {
   static Standing read(Connection connection, String schema) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       long[] balances = new long[PaymentTables.ACCOUNTS];
@@ -18,10 +18,11 @@ record Standing(long[] balances, long keys, long entries, long lastEntry) {
       ResultSet totals =
           Audit.query(
               statement,
-              "SELECT (SELECT count(*) FROM %1$s.payments), count(*), coalesce(max(id), 0) FROM %1$s.entries"
+              "SELECT (SELECT count(*) FROM %1$s.payments), count(*), coalesce(max(id), 0), (SELECT coalesce(max(id), 0) FROM %1$s.history) FROM %1$s.entries"
                   .formatted(schema));
       totals.next();
-      return new Standing(balances, totals.getLong(1), totals.getLong(2), totals.getLong(3));
+      return new Standing(
+          balances, totals.getLong(1), totals.getLong(2), totals.getLong(3), totals.getLong(4));
     }
   }
 }

@@ -14,7 +14,7 @@ public interface Operation {
     CATALOG,
     JOB,
     PAYMENT,
-    /** A payment that was declined, or whose key had been used. */
+    /** A payment that failed or was rolled back, or whose key had been used. */
     UNPAID
   }
 

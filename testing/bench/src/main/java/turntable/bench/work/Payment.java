@@ -3,6 +3,7 @@ package turntable.bench.work;
 import java.sql.SQLException;
 import turntable.bench.client.Client;
 import turntable.bench.data.Table;
+import turntable.bench.payment.Course;
 import turntable.bench.payment.Order;
 import turntable.bench.payment.Payments;
 import turntable.bench.payment.Style;
@@ -30,12 +31,11 @@ final class Payment implements Operation {
 
   @Override
   public boolean isTransaction() {
-    return payments.style() == Style.ORM;
+    return payments.style() == Style.ORM || order.course() == Course.STATEMENT_BY_STATEMENT;
   }
 
   @Override
   public void run(Client client, Observer observer) throws SQLException {
-
     kind = payments.send(client, order) ? Kind.PAYMENT : Kind.UNPAID;
     observer.answered();
   }

@@ -2,6 +2,7 @@ package turntable.bench.work;
 
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import turntable.bench.payment.Course;
 import turntable.bench.payment.Order;
 import turntable.bench.payment.PaymentTables;
 import turntable.bench.payment.Payments;
@@ -19,13 +20,23 @@ final class PaymentDraws {
 
   /** One in a hundred repeats the last one's key, as a double click would. */
   Operation next() {
-    if (last == null || random.nextInt(100) > 0) {
+    if (last == null || !last.course().commits() || random.nextInt(100) > 0) {
       last =
           payments.order(
               (int) Zipf.rank(random, PaymentTables.CUSTOMERS),
               (int) Zipf.rank(random, PaymentTables.MERCHANTS),
-              random.nextInt(1, 10_000));
+              random.nextInt(1, 10_000),
+              payments.areTidy() ? Course.PLAIN : untidyCourse());
     }
     return new Payment(payments, last);
+  }
+
+  private Course untidyCourse() {
+    return switch (random.nextInt(100)) {
+      case 0 -> Course.ROLLED_BACK;
+      case 1 -> Course.MISSING_PARENT;
+      case 2 -> Course.STATEMENT_BY_STATEMENT;
+      default -> Course.PLAIN;
+    };
   }
 }
