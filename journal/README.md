@@ -92,6 +92,8 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Definitions kept as text](decisions/stored-text.md)
 - [Definitions as trees](decisions/stored-trees.md)
 - [A strict majority at every group size](decisions/strict-majority.md)
+- [Taking a dead member out of the voters](decisions/dead-members.md)
+- [Replacing dead blob nodes in a small cluster](decisions/blob-spares.md)
 - [Following a live PostgreSQL](decisions/subscriptions.md)
 - [Sorted runs of Parquet, with small pages and an index of our own](decisions/table-format.md)
 - [Tagged messages](decisions/tagged-messages.md)

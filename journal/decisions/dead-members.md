@@ -37,6 +37,18 @@ So taking it out after one second costs nothing, and cures crashes that are only
 A member that is frozen or cut off is different. If the partition moved to the leader, it could at once make a majority with the third member, and once it is out it cannot. So it gets 30 s.
 The transport reports "no connection in time" and "refused" alike, so a member counts as ended only if every call since its last answer failed before its deadline.
 
+## The wait for witnesses
+
+Before a recovery the members ask every node what it has seen, and a frozen zone makes that take 2 s. With fewer than a majority restarted no commit can be lost, so beside an excused member they now skip it.
+
+These are single runs of sixteen nodes on four busy cores, under payments. Each is the time from when the restarted members listen until a payment has gone through. All audits were clean.
+
+| Dead | Restarted | With the wait | Without |
+| --- | --- | --- | --- |
+| A frozen zone with two of five members | One member | 3.8 s | 1.4 s |
+| The same | Another zone, whose processes all start on those cores | 5.3 and 6.9 s | 3.8 and 5.0 s |
+| A killed zone with one of three | One member; a zone | 1.4 s; 4.0 and 4.4 s | Not run |
+
 ## What is given up
 
 - A forced recovery may find too few voters, as when one of three is excused and running and a second is gone for good. Its leader then puts everyone back in one entry.

@@ -236,7 +236,9 @@ final class Elections {
     } else if (++suspectTicks >= RECOVERY_TICKS
         && mayLead()
         && Collections.max(present, byNewestLog(away)).equals(self)
-        && (consented || witnesses.allowRecovery(self))) {
+        && (consented
+            || needsNoHearing(present, away, majority)
+            || witnesses.allowRecovery(self))) {
       node.toFollower(Math.max(highestTerm(others), consented ? termAfterLoss : 0));
       if (self.members().equals(List.of(self.address()))) {
         node.toSingletonLeader();
@@ -246,6 +248,16 @@ final class Elections {
         termWithoutVoters = consented && voters.size() < majority ? state.term() : 0;
       }
     }
+  }
+
+  /**
+   * A hearing waits seconds for the nodes that died with an excused member. But each commit is on a
+   * majority of the rest, so while fewer than that have restarted, none can be lost.
+   */
+  private boolean needsNoHearing(List<Standing> present, Absences away, int majority) {
+    return !away.excused().isEmpty()
+        && !witnesses.holdTheCatalogBack()
+        && present.stream().filter(each -> each.trust() != Trust.TRUSTED).count() < majority;
   }
 
   private static Comparator<Standing> byNewestLog(Absences away) {

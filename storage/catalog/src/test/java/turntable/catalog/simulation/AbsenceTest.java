@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Sighting;
 import turntable.net.Address;
 
 /** A member that is taken out of the voters, and what the other two can then do without it. */
@@ -106,6 +108,30 @@ class AbsenceTest extends ThreeMembers {
     absent.startIfDown();
     write();
     assertAllAreBack();
+  }
+
+  @Test
+  void oneRestartDoesNotWaitToHearFromDeadNodes() {
+    startAndLoseOne();
+    members.forEach(member -> member.hearing = new CompletableFuture<>());
+    restart(follower);
+    assertThat(read().tables()).hasSize(1);
+  }
+
+  @Test
+  void twoOldDisksStillWaitForWhatANodeHasSeen() {
+    startAndLoseOne();
+    SimulatedDisk ofLeader = leader.backUp();
+    SimulatedDisk ofFollower = follower.backUp();
+    write();
+    List<Sighting> seen = List.of(writer.witness().seen());
+    members.forEach(member -> member.hearing = CompletableFuture.completedFuture(seen));
+    leader.replaceDisk(ofLeader);
+    follower.replaceDisk(ofFollower);
+    leader.startIfDown();
+    follower.startIfDown();
+    assertThat(read()).isNull();
+    assertThat(members).noneMatch(SimulatedMember::leads);
   }
 
   @Test

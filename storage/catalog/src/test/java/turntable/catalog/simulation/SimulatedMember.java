@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.raft.Machine;
@@ -22,6 +24,10 @@ import turntable.net.Transport;
 /** One machine that runs the real member, again and again, on whatever its disk then holds. */
 final class SimulatedMember {
   final Address address;
+
+  /** What the cluster's other nodes say that they have seen. */
+  CompletableFuture<List<Sighting>> hearing = CompletableFuture.completedFuture(List.of());
+
   private final World world;
   private final SimulatedNetwork network;
   private final List<Address> seeds;
@@ -78,7 +84,15 @@ final class SimulatedMember {
       }
       Startup startup =
           new Startup(
-              new Machine(address, seeds, transport, started, disk, world.random.split(), tuning),
+              new Machine(
+                  address,
+                  seeds,
+                  transport,
+                  started,
+                  disk,
+                  world.random.split(),
+                  tuning,
+                  () -> hearing),
               running -> {
                 replica = running;
                 CatalogService.serve(running, transport, started);
