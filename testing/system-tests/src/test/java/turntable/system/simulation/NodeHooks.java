@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +38,7 @@ public final class NodeHooks {
   private static final String LISTENER = "turntable/proxy/wire/Listener";
   private static final String QUEUES = "turntable/net/LoopQueues";
 
-  private static final Map<Object, Wired> NETWORKS = new IdentityHashMap<>();
+  private static final Map<Object, Wired> NETWORKS = new HashMap<>();
   private static final AtomicInteger NEXT_PORT = new AtomicInteger(20_000);
 
   private static final Map<Integer, List<Object>> LISTENERS = new HashMap<>();
