@@ -265,12 +265,8 @@ public final class Item {
     }
     if (decoded() instanceof Rel rel) {
       ids.addAll(rel.typeIds());
-      Stream.of(
-              rel.expressions(),
-              rel.triggerConditions(),
-              Stream.ofNullable(rel.view()).map(Definition.View::query))
-          .flatMap(trees -> trees)
-          .flatMap(tree -> tree.named(TypeKind.REGTYPE))
+      rel.trees()
+          .flatMap(tree -> Stream.concat(tree.named(TypeKind.REGTYPE), tree.rowTypes()))
           .filter(oid -> !rel.typeIds().contains(oid))
           .forEach(oid -> ids.add(idOfNamed(oid)));
       for (Trigger trigger : rel.triggers()) {

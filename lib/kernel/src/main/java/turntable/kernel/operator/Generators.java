@@ -97,7 +97,8 @@ public final class Generators {
       if (!rows.hasNext()) {
         return null;
       }
-      int capacity = made == 0 ? FIRST_BATCH_ROWS : Batches.ROWS;
+      int capacity =
+          rows instanceof TableFunction.OnDemand ? 1 : made == 0 ? FIRST_BATCH_ROWS : Batches.ROWS;
       VectorBuilder[] builders = new VectorBuilder[types.size()];
       Arrays.setAll(builders, i -> new VectorBuilder(types.get(i), capacity));
       int size = 0;

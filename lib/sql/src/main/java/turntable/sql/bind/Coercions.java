@@ -148,7 +148,6 @@ final class Coercions {
       return base == null ? null : binding.call(DomainCast.to(type), List.of(base));
     }
     if (type.named() instanceof NamedType.Row && !value.type().equals(type)) {
-      RowNulls.noteConversion(value, type);
       return value.type().named() instanceof NamedType.Row row
               && row.entryId() == type.named().entryId()
               && value.type().array() == type.array()

@@ -25,7 +25,6 @@ import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
-import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -175,7 +174,7 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
 
   /** A literal that is compared at several types becomes one literal for each. */
   private <T> Bound<T> bind(T tree, BiConsumer<T, Scope> binder) {
-    Bound<T> first = withoutRowCasts(bindOnce(tree, binder), binder);
+    Bound<T> first = bindOnce(tree, binder);
     if (first.literals().values().stream().allMatch(types -> types.size() == 1)) {
       return first;
     }
@@ -192,13 +191,6 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
                 });
     // The comparisons share their value's nodes until this copy.
     return bindOnce(Nodes.map(apart, (_, copy) -> copy), binder);
-  }
-
-  private <T> Bound<T> withoutRowCasts(Bound<T> written, BiConsumer<T, Scope> binder) {
-    RowNulls nulls = new RowNulls(written.tree(), written.found(), namespace);
-    T tree = Nodes.map(written.tree(), nulls::bare);
-    Bound<T> bare = nulls.isEmpty() ? null : nulls.ifTypesStay(() -> bindOnce(tree, binder));
-    return bare != null ? bare : written;
   }
 
   private <T> Bound<T> bindOnce(T tree, BiConsumer<T, Scope> binder) {
@@ -260,7 +252,6 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
   }
 
   private <T> T resolved(Bound<T> bound) {
-    RowLiterals rows = new RowLiterals(bound.tree(), namespace);
     T tree =
         Nodes.map(
             bound.tree(),
@@ -268,8 +259,6 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
                 switch (copy) {
                   case Expression.Literal _ ->
                       Objects.requireNonNullElse(constant((Expression.Literal) node, bound), copy);
-                  case TypeName name when rows.isTypeOfOne(node) -> name;
-                  case Expression.FunctionCall _ -> rows.bare(bound.found().apply(node, copy));
                   case TypeName name when !bound.found().knows(node) -> byId(name);
                   case Expression.Cast(Expression.Constant value, TypeName type, int _)
                       when Constants.typeOf(value, namespace)
@@ -300,9 +289,6 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
   /** A built-in type gets its schema, so that no later type can hide it. */
   private TypeName byId(TypeName name) {
     SqlType type = JsonPaths.isType(name) ? SqlType.JSONPATH : TypeNames.resolve(name, namespace);
-    if (type.named() instanceof NamedType.Row) {
-      throw RowLiterals.refusal();
-    }
     return type.named() != null
         ? TypeName.of(type)
         : new TypeName(

@@ -54,6 +54,7 @@ public record RowExpression(
   /** Whether one stored condition on a table's row provably implies another. */
   public static boolean implies(Expression given, StoredTree wanted, Definition.Table table) {
     return wanted.routines().findAny().isEmpty()
+        && wanted.rowTypes().findAny().isEmpty()
         && Implication.holds(
             overPlaces(StoredTree.of(given), true, table), overPlaces(wanted, true, table));
   }

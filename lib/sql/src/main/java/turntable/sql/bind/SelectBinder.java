@@ -72,7 +72,10 @@ final class SelectBinder {
 
     if (groups != null) {
       late.addAll(groups.repeatedCalls());
-      plan = groups.aggregate(SetFunctions.expand(plan, early, scope.binding()));
+      plan = groups.aggregate(SetFunctions.expand(plan, early, List.of(), scope.binding()));
+    }
+    if (late.size() > 1) {
+      late.replaceAll(call -> SetFunctions.endingInNull(call, list.items(), scope));
     }
     if (groupFilter != null) {
       plan = new Plan.Filter(plan, groupFilter);
@@ -82,7 +85,8 @@ final class SelectBinder {
     if (!late.isEmpty()) {
       plan = ordering.beforeSetFunctions(plan);
     }
-    return ordering.finish(SetFunctions.expand(plan, late, scope.binding()), carried);
+    return ordering.finish(
+        SetFunctions.expand(plan, late, Field.values(list.items()), scope.binding()), carried);
   }
 
   /**

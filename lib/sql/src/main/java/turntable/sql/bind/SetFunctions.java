@@ -23,6 +23,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.RowsByTurns;
 import turntable.sql.plan.SortKey;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
@@ -132,6 +133,34 @@ final class SetFunctions {
     block.setFunctions.sort(Comparator.comparingInt(scan -> values.indexOf(valueOf(scan, scope))));
   }
 
+  /**
+   * Beside a longer call, the record of one that has ended is NULL, and not a row of NULLs. Such a
+   * call gets its row number, by which the items tell.
+   */
+  static Plan endingInNull(Plan call, List<Field> items, Scope scope) {
+    if (call.output().size() == 1) {
+      return call;
+    }
+    Binding binding = scope.binding();
+    Expr record = valueOf((Plan.FunctionScan) call, scope);
+    if (Field.values(items).stream().noneMatch(item -> Exprs.any(item, record::equals))) {
+      return call;
+    }
+    Plan numbered = numbered(call, binding);
+    Expr ended = new Expr.IsNull(new Expr.Reference(numbered.output().getLast()));
+    Expr value =
+        new Expr.Case(
+            List.of(new Expr.When(ended, Coercions.nullOf(record.type()))), record, record.type());
+    binding.shareFields(record, value);
+    items.replaceAll(item ->
+        Exprs.any(item.value(), record::equals)
+            ? new Field(
+                item.name(),
+                Exprs.rewrite(item.value(), node -> node.equals(record) ? value : node))
+            : item);
+    return numbered;
+  }
+
   private static Expr valueOf(Plan.FunctionScan scan, Scope scope) {
     return scan.output().size() == 1
         ? new Expr.Reference(scan.output().getFirst())
@@ -160,21 +189,31 @@ final class SetFunctions {
   /**
    * Repeats each input row for the calls' rows. Calls advance together, but after those in their
    * own arguments. The join is lateral even if they read no column: they run afresh for each row,
-   * and keep the input's order.
+   * and keep the input's order. {@code readers} are computed for each of the rows.
    */
-  static Plan expand(Plan input, List<? extends Plan> calls, Binding binding) {
+  static Plan expand(Plan input, List<? extends Plan> calls, List<Expr> readers, Binding binding) {
+    long drawing =
+        calls.stream().filter(binding::isVolatile).count()
+            + readers.stream().filter(binding::isVolatile).count();
+    return expand(input, calls, drawing > 1, binding);
+  }
+
+  private static Plan expand(
+      Plan input, List<? extends Plan> calls, boolean byTurns, Binding binding) {
     if (calls.isEmpty()) {
       return input;
     }
     Set<Column> pending =
         calls.stream().flatMap(call -> call.output().stream()).collect(Collectors.toSet());
+    List<Plan.FunctionScan> next =
+        calls.stream()
+            .filter(call -> Collections.disjoint(Plans.freeColumns(call), pending))
+            .map(Plan.FunctionScan.class::cast)
+            .toList();
     Plan ready =
-        sideBySide(
-            calls.stream()
-                .filter(call -> Collections.disjoint(Plans.freeColumns(call), pending))
-                .toList(),
-            false,
-            binding);
+        byTurns && next.stream().anyMatch(call -> RowsByTurns.pausableIn(call) != null)
+            ? RowsByTurns.of(next)
+            : sideBySide(next, false, binding);
     Plan expanded =
         input.equals(FromBinder.ONE_ROW)
             ? ready
@@ -184,6 +223,7 @@ final class SetFunctions {
         calls.stream()
             .filter(call -> !Collections.disjoint(Plans.freeColumns(call), pending))
             .toList(),
+        byTurns,
         binding);
   }
 
@@ -394,6 +434,9 @@ final class SetFunctions {
   }
 
   private static Plan numbered(Plan source, Binding binding) {
+    if (source instanceof Plan.FunctionScan scan && scan.ordinality()) {
+      return source;
+    }
     Column number = binding.column("ordinality", SqlType.INT8);
     if (source instanceof Plan.FunctionScan scan) {
       return new Plan.FunctionScan(

@@ -9,6 +9,7 @@ import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.IntervalModifier;
@@ -59,7 +60,8 @@ final class TypeNames {
   }
 
   private static SqlType find(TypeName name, Namespace namespace) {
-    Relation byId = name.name().id() == 0 ? null : namespace.find(name.name().id());
+    Relation byId =
+        name.name().id() == 0 ? null : namespace.find(ObjectIds.relationOf(name.name().id()));
     if (byId != null) {
       return byId.definition() instanceof Definition.Type(SqlType type) ? type : rowType(byId);
     }

@@ -15,6 +15,9 @@ public record TableFunction(
     List<String> columnNames,
     List<SqlType> columnTypes,
     Body body) {
+  /** Rows whose making has effects, so that none may be made before its reader asks for it. */
+  public interface OnDemand extends Iterator<@Nullable Object[]> {}
+
   /** Yields rows lazily, as there may be billions. */
   @FunctionalInterface
   public interface Body {

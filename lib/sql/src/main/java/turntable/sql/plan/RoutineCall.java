@@ -31,8 +31,32 @@ public record RoutineCall(
     Routine routine,
     List<SqlType> types,
     SqlType result,
-    @Nullable RowShape fields)
+    @Nullable RowShape fields,
+    Portion portion)
     implements ScalarFunction.ProxyBody {
+  /** How much of its work a call does. All but the first are for {@link RowsByTurns}. */
+  public enum Portion {
+    WHOLE,
+    /** It may stop after a row, and gives a {@link RowsByTurns#partial partial} result. */
+    FIRST_ROWS,
+    /** Its one argument is the cursor of a partial result, and it gives the next. */
+    NEXT_ROW
+  }
+
+  public RoutineCall(
+      long id,
+      String name,
+      Routine routine,
+      List<SqlType> types,
+      SqlType result,
+      @Nullable RowShape fields) {
+    this(id, name, routine, types, result, fields, Portion.WHOLE);
+  }
+
+  public RoutineCall doing(Portion part) {
+    return new RoutineCall(id, name, routine, types, result, fields, part);
+  }
+
   /** Runs routines. Only a proxy has this service. */
   public interface Runner {
     /** {@code arguments} are the values of its inputs. */

@@ -224,6 +224,15 @@ public sealed interface StoredObject {
       return triggers.stream().flatMap(each -> Stream.ofNullable(each.action().condition()));
     }
 
+    /** Its expressions, its triggers' conditions and its query. */
+    public Stream<StoredTree> trees() {
+      return Stream.of(
+              expressions(),
+              triggerConditions(),
+              Stream.ofNullable(view()).map(Definition.View::query))
+          .flatMap(trees -> trees);
+    }
+
     /** See {@link Relation#triggered}. */
     public List<Trigger.Event> triggered(boolean replica) {
       if (triggers.isEmpty() && partitioning == null) {

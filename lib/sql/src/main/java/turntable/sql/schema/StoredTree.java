@@ -19,6 +19,7 @@ import turntable.sql.syntax.Expression.ColumnId;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.TypeName;
 import turntable.sql.type.TypeKind;
 
 /**
@@ -101,9 +102,20 @@ public record StoredTree(byte[] bytes) {
     return all(Expression.FunctionCall.class).map(call -> call.name().id()).filter(id -> id != 0);
   }
 
-  /** The oids of the relations that its constants name, and the ids of its routines. */
+  /** The oids of the composite types and row types that it casts to. */
+  public Stream<Long> rowTypes() {
+    return all(TypeName.class)
+        .map(type -> type.name().id())
+        .filter(oid -> oid != ObjectIds.relationOf(oid));
+  }
+
+  /**
+   * The oids of the relations that its constants name, and the ids of its routines and of the
+   * entries that define its row types.
+   */
   public Stream<Long> namedEntries() {
-    return Stream.concat(named(TypeKind.REGCLASS), routines());
+    return Stream.of(named(TypeKind.REGCLASS), routines(), rowTypes().map(ObjectIds::relationOf))
+        .flatMap(ids -> ids);
   }
 
   /** The same over another table, whose columns have the same names. */

@@ -73,12 +73,9 @@ record CallPrinter(ExpressionPrinter expressions) {
           style.infers()
               ? concrete(routine.signature().get(arguments.size()), routine, given)
               : null;
-      if (type != null && type.named() instanceof NamedType.Row && argument.isUntyped()) {
-        throw Shown.unhandled();
-      }
-      // A definition cannot name a row type, and a row needs no cast to its own.
+      // A row needs no cast to its own type.
       arguments.add(
-          type == null || type.named() instanceof NamedType.Row
+          type == null || (type.named() instanceof NamedType.Row && !argument.isUntyped())
               ? argument
               : style.convert(argument, type));
     }

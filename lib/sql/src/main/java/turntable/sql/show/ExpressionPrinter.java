@@ -16,6 +16,7 @@ import turntable.sql.syntax.Expression.FieldId;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -176,6 +177,9 @@ record ExpressionPrinter(Level level, int indent) {
     if (operand instanceof Expression.Constant constant
         && style().typeOf(constant).equals(type.unmodified())) {
       return style().constant(constant, type);
+    }
+    if (operand instanceof Expression.RowOf && type.named() instanceof NamedType.Row) {
+      return new Shown(show(operand).text() + "::" + style().typeName(type), type, Form.CLOSED);
     }
     if (!(operand instanceof Expression.ArrayOf array) || !type.array()) {
       return style().cast(show(operand), type);

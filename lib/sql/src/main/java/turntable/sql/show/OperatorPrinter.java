@@ -10,6 +10,7 @@ import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.show.Shown.Form;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -37,7 +38,29 @@ record OperatorPrinter(Style style) {
         comparison
             ? Collections.nCopies(2, Casts.comparisonType(symbol, left.type(), right.type()))
             : Functions.operator(symbol, List.of(left.type(), right.type())).parameters();
-    return List.of(style.convert(left, wanted.getFirst()), style.convert(right, wanted.getLast()));
+    return List.of(operand(left, wanted.getFirst(), right), operand(right, wanted.getLast(), left));
+  }
+
+  /** Rows keep their own type, and a literal beside an array of them is read as that. */
+  private Shown operand(Shown value, SqlType wanted, Shown other) {
+    if (wanted.kind() == TypeKind.RECORD && value.type().named() instanceof NamedType.Row) {
+      return value;
+    }
+    if (!wanted.array()
+        || !(other.type().named() instanceof NamedType.Row)
+        || !other.type().array()) {
+      return style.convert(value, wanted);
+    }
+    // Such a literal is stored as an array of mere records.
+    String cast = "::" + style.typeName(wanted);
+    return value.form() == Form.CONSTANT && value.text().endsWith(cast)
+        ? new Shown(
+            value.text().substring(0, value.text().length() - cast.length())
+                + "::"
+                + style.typeName(other.type()),
+            other.type(),
+            Form.CONSTANT)
+        : style.typed(value, other.type());
   }
 
   /**

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.RoutineTypes;
-import turntable.sql.parse.Parser;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
@@ -65,12 +64,6 @@ public final class StatedArguments {
         && NamedArgument.valueOf(argument) instanceof Expression.Literal;
   }
 
-  private static TypeName nameOf(SqlType type, Namespace namespace) {
-    return type.named() instanceof NamedType.Row
-        ? Parser.parseTypeName(new Style(Style.Mode.PORTABLE, namespace).typeName(type))
-        : TypeName.of(type);
-  }
-
   private static Routine.Parameter parameterOf(Expression argument, int place, Routine routine) {
     if (!(argument instanceof NamedArgument named)) {
       return routine.inputs().get(place);
@@ -87,6 +80,6 @@ public final class StatedArguments {
     return NamedArgument.valueOf(argument) instanceof Expression.Cast cast
             && Binder.resolveType(cast.type(), namespace).equals(type)
         ? argument
-        : NamedArgument.cast(argument, nameOf(type, namespace));
+        : NamedArgument.cast(argument, TypeName.of(type));
   }
 }

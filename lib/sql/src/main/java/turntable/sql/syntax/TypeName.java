@@ -2,7 +2,6 @@ package turntable.sql.syntax;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -14,12 +13,12 @@ import turntable.sql.type.Types;
  */
 public record TypeName(
     QualifiedName name, List<Integer> modifiers, @Nullable String intervalFields, boolean array) {
-  /** As a stored tree names a type, without its modifier. */
+  /** As a stored tree names a type, without its modifier. A user's goes by its oid. */
   public static TypeName of(SqlType type) {
     boolean array = type.array() && !type.isDomain();
     return new TypeName(
-        type.named() instanceof NamedType.Declared declared
-            ? QualifiedName.ofId(declared.entryId(), false)
+        type.named() != null
+            ? QualifiedName.ofId(type.named().oid(), false)
             : new QualifiedName("pg_catalog", Types.catalogName(type.element()), 0),
         List.of(),
         null,

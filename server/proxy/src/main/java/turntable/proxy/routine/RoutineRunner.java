@@ -17,7 +17,6 @@ import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.CallerSnapshot;
 import turntable.proxy.execution.Executor;
-import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.planning.Planning;
@@ -92,6 +91,15 @@ public final class RoutineRunner implements Nesting.Routines {
       RoutineCall planned, @Nullable Object[] arguments, Environment caller) {
     RoutineCall call = withPresentBody(planned);
     RoutineCode code = session.services().plans().codeOf(call);
+    if (call.portion() == RoutineCall.Portion.NEXT_ROW) {
+      return run(
+          call,
+          code,
+          new Object[call.inputTypes().size()],
+          null,
+          false,
+          frame -> SqlBody.resumeIn(frame, requireNonNull(arguments[0])));
+    }
     if (call.routine().isVolatile()) {
       return run(call, code, arguments, null, false);
     }
@@ -212,7 +220,7 @@ public final class RoutineRunner implements Nesting.Routines {
     Supplier<@Nullable Object> work =
         () ->
             body == null
-                ? runStatements(call, code, frame, sql)
+                ? new SqlBody(this, call, frame, sql).run(code.statements())
                 : new Interpreter(this, call, frame, sql, mayCommit && plain).run(body);
     Supplier<@Nullable Object> asDeclared =
         plain ? work : () -> asDefiner(call, () -> withSettings(session, routine.settings(), work));
@@ -231,32 +239,6 @@ public final class RoutineRunner implements Nesting.Routines {
     }
   }
 
-  private @Nullable Object runStatements(
-      RoutineCall call, RoutineCode code, Frame frame, SqlRunner sql) {
-    Results results = new Results(call, frame);
-    boolean returns = call.result().kind() != TypeKind.VOID;
-    NestedRows last = new NestedRows(null, List.of(), 0, 0);
-    int number = 0;
-    try {
-      for (Procedural.Sql statement : code.statements()) {
-        session.checkCancelled();
-        boolean onlyFirst =
-            ++number == code.statements().size() && returns && !call.routine().returnsSet();
-        last = sql.run(sql.prepare(statement), onlyFirst ? 1 : SqlRunner.ALL);
-      }
-      if (returns) {
-        results.addConverted(last.shape(), last.rows());
-      }
-      return results.value();
-    } catch (SqlException error) {
-      throw Raising.inContext(error, placeInSql(call, number));
-    }
-  }
-
-  static String placeInSql(RoutineCall call, int statement) {
-    return "SQL function \"" + call.name() + "\" statement " + statement;
-  }
-
   /** A plan may outlive a definer's body, which must not run as whoever owns the routine now. */
   private RoutineCall withPresentBody(RoutineCall call) {
     Item now =
@@ -266,7 +248,13 @@ public final class RoutineRunner implements Nesting.Routines {
     return now == null || now.routine().equals(call.routine())
         ? call
         : new RoutineCall(
-            call.id(), now.name(), now.routine(), call.types(), call.result(), call.fields());
+            call.id(),
+            now.name(),
+            now.routine(),
+            call.types(),
+            call.result(),
+            call.fields(),
+            call.portion());
   }
 
   private @Nullable Object asDefiner(RoutineCall call, Supplier<@Nullable Object> work) {

@@ -140,7 +140,7 @@ public final class Unfolding {
     require(!all.isEmpty());
     for (int i = 1; i <= all.size(); i++) {
       int number = i;
-      place = () -> RoutineRunner.placeInSql(call, number);
+      place = () -> SqlBody.place(call, number);
       var _ = add(all.get(i - 1), i == all.size() ? results : List.of(), Flow.Use.STATEMENT);
     }
     if (call.routine().returnsSet() && !isVoid()) {

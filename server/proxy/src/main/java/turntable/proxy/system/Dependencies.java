@@ -145,7 +145,13 @@ final class Dependencies {
     }
     return user.kind() == 'i' || user.item() == null
         ? Stream.empty()
-        : user.item().rel().typeIds().stream()
+        : Stream.concat(
+                user.item().rel().typeIds().stream(),
+                user.columns().stream()
+                    .flatMap(column -> Stream.ofNullable(column.type().named()))
+                    .filter(NamedType.Row.class::isInstance)
+                    .map(NamedType::oid))
+            .distinct()
             .map(id ->
                 new Row(ObjectIds.CLASS_CATALOG, user.id(), ObjectIds.TYPE_CATALOG, id, 0, 'n'));
   }
@@ -227,20 +233,24 @@ final class Dependencies {
                 onNamed(CONSTRAINT_CATALOG, check.id(), check.check(), directory)));
   }
 
-  /** For the relations and routines that a default or a check names. */
+  /** For the relations, routines and row types that a default or a check names. */
   private static Stream<Row> onNamed(
       long catalog, long id, @Nullable StoredTree stored, Directory directory) {
     return stored == null
         ? Stream.empty()
-        : Stream.concat(
-            stored
-                .named(TypeKind.REGCLASS)
-                .flatMap(oid -> Stream.ofNullable(directory.relation(oid)))
-                .filter(relation -> relation.item() != null)
-                .map(named -> onColumn(catalog, id, named, 0, 'n')),
-            stored
-                .routines()
-                .map(routine -> new Row(catalog, id, StoredRoutines.CATALOG, routine, 0, 'n')));
+        : Stream.of(
+                stored
+                    .named(TypeKind.REGCLASS)
+                    .flatMap(oid -> Stream.ofNullable(directory.relation(oid)))
+                    .filter(relation -> relation.item() != null)
+                    .map(named -> onColumn(catalog, id, named, 0, 'n')),
+                stored
+                    .routines()
+                    .map(routine -> new Row(catalog, id, StoredRoutines.CATALOG, routine, 0, 'n')),
+                stored
+                    .rowTypes()
+                    .map(type -> new Row(catalog, id, ObjectIds.TYPE_CATALOG, type, 0, 'n')))
+            .flatMap(rows -> rows);
   }
 
   private static Stream<Row> ofRoutines(Directory directory) {

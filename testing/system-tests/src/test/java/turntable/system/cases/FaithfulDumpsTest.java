@@ -108,6 +108,17 @@ class FaithfulDumpsTest {
           (SELECT count(p) FROM (VALUES (f(n)), (NULL)) u (p)) i FROM t
         """,
         """
+        CREATE TYPE pair AS (a int); CREATE FUNCTION mk(n int) RETURNS pair LANGUAGE sql AS 'SELECT n';
+        CREATE FUNCTION f(p pair[] DEFAULT '{}', q pair DEFAULT ROW(2)) RETURNS int RETURN cardinality(p) + (q).a;
+        CREATE TABLE t (n int DEFAULT f() CHECK (mk(n) IN (NULL, mk(2))));
+        CREATE VIEW v AS SELECT coalesce(array_agg(DISTINCT mk(n)), '{}')::text a, array_agg(mk(n)) = '{}' b, bool_or(mk(n) NOT IN (NULL, mk(2))) c,
+          to_json(NULL::pair) d, (NULL::pair).a e, pg_typeof(NULL::pair)::text g, NULL::pair::text h FROM t
+        """,
+        """
+        CREATE TABLE t (id int PRIMARY KEY DEFAULT 1, n int); CREATE VIEW a AS SELECT n, t AS whole FROM t GROUP BY id;
+        CREATE VIEW v AS SELECT whole::text FROM a
+        """,
+        """
         CREATE FUNCTION f(a anycompatible, b anycompatible) RETURNS int LANGUAGE sql AS 'SELECT 3';
         CREATE TABLE t (n int DEFAULT f(1, 1.5)); CREATE VIEW v AS SELECT DISTINCT n, f(n, 1.5) a, f(n, b => 1.5) b, f('1', 2.5) c FROM t;
         CREATE FUNCTION f(a int, b numeric) RETURNS int RETURN 500; CREATE FUNCTION f(text, numeric) RETURNS int RETURN 500
@@ -129,16 +140,15 @@ class FaithfulDumpsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "to_json(NULL::pair)",
-        "(NULL::pair).a",
-        "pg_typeof(NULL::pair)::text",
-        "NULL::pair::text"
+        "ALTER TABLE t ADD z int",
+        "ALTER TABLE t DROP y",
+        "CREATE INDEX ON t ((ROW(x, y)::t IS NULL))",
+        "CREATE DOMAIN d AS int CHECK (NULL::t IS NULL)"
       })
-  void aNullThatNeedsItsRowTypeIsRefused(String value) throws Exception {
+  void whatAStoredCastToARowCannotFollowIsRefused(String change) throws Exception {
     try (Database source = new Database(CLUSTER, "faithful_source")) {
-      source.client.must("CREATE TYPE pair AS (a int)");
-      assertThat(source.client.run("CREATE VIEW v AS SELECT " + value + " AS x"))
-          .isEqualTo("error 0A000");
+      source.client.must("CREATE TABLE t (x int, y int); CREATE VIEW v AS SELECT '(1,2)'::t::text");
+      assertThat(source.client.run(change)).isEqualTo("error 0A000");
     }
   }
 

@@ -27,6 +27,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.EventTrigger;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredTree;
 import turntable.sql.show.Definitions;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
@@ -34,6 +35,9 @@ import turntable.sql.syntax.QualifiedName;
 /** Finds, creates, replaces and drops entries on behalf of a role. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class Editor {
+  /** The cluster version from which a stored tree may name a row type. */
+  private static final int ROW_TYPES_SINCE = 7;
+
   private static final Set<String> PREDEFINED_ROLES =
       Set.of(
           "pg_checkpoint",
@@ -440,7 +444,14 @@ public final class Editor {
   }
 
   private StoredObject withTypeIds(StoredObject object) {
-    return object instanceof StoredObject.Rel rel ? UsedTypes.recordedIn(rel, entries()) : object;
+    if (!(object instanceof StoredObject.Rel rel)) {
+      return object;
+    }
+    if (rel.trees().flatMap(StoredTree::rowTypes).findAny().isPresent()) {
+      workspace.requireVersion(
+          ROW_TYPES_SINCE, "a cast to a composite or row type in a definition");
+    }
+    return UsedTypes.recordedIn(rel, entries());
   }
 
   public void drop(Item item) {

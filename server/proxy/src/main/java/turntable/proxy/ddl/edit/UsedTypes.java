@@ -53,12 +53,8 @@ public final class UsedTypes {
                 && type.named() instanceof NamedType.Domain domain
             ? Stream.of(domain.base())
             : rel.definition().columns().stream().map(TableColumn::type);
-    Stream<StoredTree> trees =
-        Stream.concat(
-            Stream.concat(rel.expressions(), rel.triggerConditions()),
-            Stream.ofNullable(view).map(Definition.View::query));
     return rel.withTypeIds(
-        Stream.concat(ofColumns, trees.flatMap(tree -> namedIn(tree, entries)))
+        Stream.concat(ofColumns, rel.trees().flatMap(tree -> namedIn(tree, entries)))
             .flatMap(type -> type.declared().stream())
             .map(NamedType::entryId)
             .distinct()
@@ -76,5 +72,13 @@ public final class UsedTypes {
               default -> Stream.<Long>empty();
             })
         .flatMap(oid -> Stream.ofNullable(entries.type(oid)));
+  }
+
+  /** For what is bound with no other entry at hand. */
+  public static StoredTree withoutRowTypes(StoredTree tree, String place) {
+    if (tree.rowTypes().findAny().isPresent()) {
+      throw SqlException.unsupported("naming a composite or row type in " + place);
+    }
+    return tree;
   }
 }

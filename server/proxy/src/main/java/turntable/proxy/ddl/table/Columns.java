@@ -66,6 +66,7 @@ public final class Columns {
               "column \"" + name + "\" of relation \"" + table.name() + "\" already exists"));
       return;
     }
+    FieldReaders.requireNoMakers(table, editor);
     if (add.column().identity() != null
         && !new PartitionTree(editor.entries(), table).partitions().isEmpty()) {
       throw new SqlException(
@@ -137,6 +138,7 @@ public final class Columns {
       return;
     }
     requireNoPartitionKey(column, "drop");
+    FieldReaders.requireNoMakers(table(), editor);
     Drops.drop(List.of(new Part.Column(table(), column)), drop.cascade(), editor);
   }
 

@@ -211,12 +211,11 @@ final class DropSet {
       if (user.kind() == Entry.Kind.TYPE || user.kind() == Entry.Kind.ROUTINE) {
         needs(new Part.Whole(user), whole);
       } else {
-        visitExpressions(
-            user, tree -> tree.namedEntries().anyMatch(oid -> oid == whole.item().oid()), whole);
-        Part.triggersOf(
-                user, each -> each.namedEntries().anyMatch(oid -> oid == whole.item().oid()))
+        Predicate<Long> isNamed = oid -> oid == whole.item().oid() || oid == whole.item().id();
+        visitExpressions(user, tree -> tree.namedEntries().anyMatch(isNamed), whole);
+        Part.triggersOf(user, each -> each.namedEntries().anyMatch(isNamed))
             .forEach(
-                whole.item().kind() == Entry.Kind.ROUTINE
+                whole.item().kind() == Entry.Kind.ROUTINE || whole.item().kind() == Entry.Kind.TYPE
                     ? part -> needs(part, whole)
                     : this::belongs);
       }

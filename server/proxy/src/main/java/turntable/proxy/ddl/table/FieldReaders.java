@@ -11,6 +11,7 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.SqlException;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.NamedType;
@@ -26,7 +27,7 @@ final class FieldReaders {
         .toList();
   }
 
-  /** An expression gets a relation's row only as its own, or from a routine that names the type. */
+  /** An expression gets a relation's row as its own, by a cast, or from a routine of that type. */
   private static List<Part> ofRowsOf(Item relation, TableColumn column, Editor editor) {
     Entries entries = editor.entries();
     Predicate<StoredTree> reads =
@@ -37,8 +38,10 @@ final class FieldReaders {
     Stream<Item> callers =
         entries
             .naming(relation)
-            .filter(each -> each.kind() == Entry.Kind.ROUTINE)
-            .flatMap(entries::naming);
+            .flatMap(each ->
+                each.kind() == Entry.Kind.ROUTINE
+                    ? Stream.concat(Stream.of(each), entries.naming(each))
+                    : Stream.of(each));
     List<Part> parts = new ArrayList<>();
     for (Item user : Stream.concat(Stream.of(relation), callers).distinct().toList()) {
       if (user.kind() != Entry.Kind.ROUTINE && user.kind() != Entry.Kind.TYPE) {
@@ -48,6 +51,34 @@ final class FieldReaders {
       }
     }
     return parts;
+  }
+
+  /**
+   * A stored cast makes a row field by field, so it would fail or mean another with new columns.
+   */
+  static void requireNoMakers(Item table, Editor editor) {
+    for (Item member : new PartitionTree(editor.entries(), table).members().toList()) {
+      long type = ObjectIds.rowType(member.id());
+      for (Item user : editor.entries().naming(type).toList()) {
+        if (user.rel()
+            .trees()
+            .flatMap(tree -> tree.all(Expression.Cast.class))
+            .anyMatch(cast -> cast.type().name().id() == type && hasFields(cast.operand()))) {
+          throw SqlException.unsupported(
+              "adding or dropping a column of a table whose rows %s makes by a cast"
+                  .formatted(new Part.Whole(user).describe(editor)));
+        }
+      }
+    }
+  }
+
+  private static boolean hasFields(Expression operand) {
+    return switch (operand) {
+      case Expression.Literal literal ->
+          literal.kind() != Expression.LiteralKind.NULL && !literal.text().equals("{}");
+      case Expression.ArrayOf array -> !array.elements().isEmpty();
+      default -> true;
+    };
   }
 
   private static Stream<StoredTree> defaultsOf(Item item) {

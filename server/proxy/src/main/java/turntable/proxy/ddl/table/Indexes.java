@@ -340,7 +340,7 @@ public final class Indexes {
     Expression resolved =
         new InlinedCalls(editor, table)
             .in(editor.resolver().expression(part, editor.entries().asRelation(table), null));
-    StoredTree tree = StoredTree.of(resolved);
+    StoredTree tree = UsedTypes.withoutRowTypes(StoredTree.of(resolved), "an index");
     if (tree.names(ColumnId.WHOLE)) {
       throw SqlException.unsupported("an index that reads a whole row");
     }

@@ -15,11 +15,13 @@ import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression.Constant;
 import turntable.sql.syntax.Nodes;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.TypeName;
 import turntable.sql.type.TypeKind;
 
 /**
  * ATTACH and DETACH give a table's row type and indexes new ids. Definitions that name them in a
- * string follow.
+ * string or a cast follow.
  */
 final class RenumberedNames {
   private final Editor editor;
@@ -84,13 +86,21 @@ final class RenumberedNames {
     };
   }
 
+  private TypeName withNewId(TypeName type) {
+    Long now = newIds.get(type.name().id());
+    return now == null
+        ? type
+        : new TypeName(QualifiedName.ofId(now, false), List.of(), null, type.array());
+  }
+
   private StoredTree withNewIds(StoredTree tree) {
-    return tree.map(
-        Constant.class,
-        old -> {
-          Long now =
-              newIds.get(Math.max(old.names(TypeKind.REGCLASS), old.names(TypeKind.REGTYPE)));
-          return now == null ? old : new Constant(old.type(), now.toString());
-        });
+    return tree.map(TypeName.class, this::withNewId)
+        .map(
+            Constant.class,
+            old -> {
+              Long now =
+                  newIds.get(Math.max(old.names(TypeKind.REGCLASS), old.names(TypeKind.REGTYPE)));
+              return now == null ? old : new Constant(old.type(), now.toString());
+            });
   }
 }

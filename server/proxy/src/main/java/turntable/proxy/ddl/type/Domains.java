@@ -154,7 +154,9 @@ public final class Domains {
   private StoredTree withinBase(StoredTree tree, NamedType.Domain domain) {
     List<Long> own = domain.base().declared().stream().map(NamedType::entryId).toList();
     if (!UsedTypes.namedIn(tree, editor.entries())
-        .allMatch(type -> own.contains(requireNonNull(type.named()).entryId()))) {
+        .allMatch(type ->
+            type.named() instanceof NamedType.Row
+                || own.contains(requireNonNull(type.named()).entryId()))) {
       throw SqlException.unsupported(
           "an enum or a domain, other than its base, in a domain's definition");
     }
@@ -176,8 +178,10 @@ public final class Domains {
     }
     StoredTree condition =
         withinBase(
-            StoredTree.of(
-                editor.resolver().expression(written.condition().tree(), row, SqlType.BOOL)),
+            UsedTypes.withoutRowTypes(
+                StoredTree.of(
+                    editor.resolver().expression(written.condition().tree(), row, SqlType.BOOL)),
+                "a domain's check"),
             domain);
 
     String name =

@@ -23,6 +23,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Query;
@@ -156,12 +157,12 @@ public final class Views {
     return view;
   }
 
-  /** It also depends on the relations that its constants name. */
+  /** It also depends on the relations that its constants name, and on its row types. */
   public static Definition.View of(
       Resolver.Resolved resolved, List<TableColumn> columns, Entries entries) {
     StoredTree tree = StoredTree.of(resolved.query());
     Stream<Definition.Dependency> inConstants =
-        tree.named(TypeKind.REGCLASS)
+        Stream.concat(tree.named(TypeKind.REGCLASS), tree.rowTypes().map(ObjectIds::relationOf))
             .flatMap(oid -> Stream.ofNullable(entries.byOid(oid)))
             .filter(
                 item -> item.entry().name().space() == Entry.Space.RELATION && entries.isHere(item))
