@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import turntable.sql.bind.GroupKeys.Key;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -55,7 +54,7 @@ record GroupedWindows(Groups groups, Binding binding) {
     List<SortKey> written = keysOf(window);
     List<SortKey> sorted = new ArrayList<>(keysOf(restated));
     for (int i = 0; i < sorted.size(); i++) {
-      Key own = groups.keys().ofEntry(written.get(i).value());
+      GroupKeys.Key own = groups.keys().ofEntry(written.get(i).value());
       if (own != null) {
         SortKey key = sorted.get(i);
         sorted.set(
@@ -110,7 +109,7 @@ record GroupedWindows(Groups groups, Binding binding) {
   }
 
   private Expr spelled(Expr value) {
-    Key own = groups.keys().ofEntry(value);
+    GroupKeys.Key own = groups.keys().ofEntry(value);
     return own == null ? groups.over(value) : own.read();
   }
 

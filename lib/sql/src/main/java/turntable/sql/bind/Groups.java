@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.bind.GroupKeys.Key;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
@@ -84,7 +83,7 @@ final class Groups {
   void restateItems() {
     for (int i = 0; i < list.items().size(); i++) {
       Field item = list.items().get(i);
-      Key own = keys.ofItem(i);
+      GroupKeys.Key own = keys.ofItem(i);
       Expr value = own != null ? own.read() : over(item.value());
       list.items()
           .set(i, new Field(item.name(), scope.binding().collations().like(item.value(), value)));
@@ -117,7 +116,7 @@ final class Groups {
     if (part instanceof Expr.Constant || part instanceof Expr.Parameter) {
       return part;
     }
-    Key key = keys.withForm(part);
+    GroupKeys.Key key = keys.withForm(part);
     if (key != null) {
       return key.read();
     }
@@ -136,7 +135,8 @@ final class Groups {
     if (groupingId != null) {
       return overForm(scope.binding().forms().of(value));
     }
-    Key key = Exprs.any(value, node -> Exprs.subquery(node) != null) ? null : spelledBy(value);
+    GroupKeys.Key key =
+        Exprs.any(value, node -> Exprs.subquery(node) != null) ? null : spelledBy(value);
     if (key != null && !(value instanceof Expr.Constant)) {
       return key.read();
     }
@@ -177,7 +177,7 @@ final class Groups {
     if (value instanceof Expr.Constant || value instanceof Expr.Parameter) {
       return value;
     }
-    Key key = spelledBy(value);
+    GroupKeys.Key key = spelledBy(value);
     if (key != null) {
       return key.read();
     }
@@ -198,7 +198,7 @@ final class Groups {
     return asWritten(spelledBy(cast) == null ? operand : cast);
   }
 
-  private @Nullable Key spelledBy(Expr value) {
+  private GroupKeys.@Nullable Key spelledBy(Expr value) {
     return keys.withValueOf(value).stream()
         .filter(key -> spellings.isOrCollates(value, key.value()))
         .findFirst()
@@ -206,8 +206,8 @@ final class Groups {
   }
 
   /** Earlier releases took such a key for the value, and stored views may rely on that. */
-  private Key underOtherCollation(Expr value, SqlException error) {
-    Key key = keys.withValueOf(value).stream().findFirst().orElseThrow(() -> error);
+  private GroupKeys.Key underOtherCollation(Expr value, SqlException error) {
+    GroupKeys.Key key = keys.withValueOf(value).stream().findFirst().orElseThrow(() -> error);
     ClientText.reject(select, () -> error);
     return key;
   }
@@ -229,7 +229,7 @@ final class Groups {
     Expr reference = new Expr.Reference(column);
     if (determined.contains(column)) {
       scope.binding().slots().note(found -> found.determine(column));
-      Key key = keys.add(reference, -1);
+      GroupKeys.Key key = keys.add(reference, -1);
       sets.forEach(set -> set.add(key.number()));
       return key.read();
     }
@@ -271,13 +271,15 @@ final class Groups {
     return new Plan.Project(plan, columns);
   }
 
-  private Key askedFor(Expr value) {
+  private GroupKeys.Key askedFor(Expr value) {
     SqlException error =
         new SqlException(
             SqlState.GROUPING_ERROR,
             "arguments to GROUPING must be grouping expressions of the associated query level");
-    List<Key> alike =
-        keys.withValueOf(value).stream().sorted(Comparator.comparingInt(Key::number)).toList();
+    List<GroupKeys.Key> alike =
+        keys.withValueOf(value).stream()
+            .sorted(Comparator.comparingInt(GroupKeys.Key::number))
+            .toList();
     return Stream.concat(
             alike.stream().filter(key -> spellings.areSame(key.value(), value)),
             alike.stream()
