@@ -2,6 +2,7 @@ package turntable.catalog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import turntable.catalog.raft.Tuning;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -171,6 +172,27 @@ class AbsenceTest extends ThreeMembers {
     assertThat(finish(writer.reserve(1, 1, deadline()))).isNull();
     assertThat(members).noneMatch(SimulatedMember::leads);
     assertThat(crashes).isEmpty();
+  }
+
+  /** The other two never hear of that entry, and commit with each other. */
+  @Test
+  void anEntryThatWasNeverCommittedExcusesNobody() {
+    start(Absences.SINCE_VERSION);
+    absent.process().freeze();
+    world.runFor(Tuning.DEFAULT.patience().minusMillis(300));
+    SimulatedDisk old = follower.backUp();
+    isolate(leader.address);
+    world.runFor(LONG);
+    assertThat(leader.replica().standing().out()).containsExactly(absent.address);
+    absent.process().thaw();
+    write();
+    absent.process().kill();
+    follower.replaceDisk(old);
+    follower.startIfDown();
+    network.heal();
+    assertThat(read()).isNull();
+    absent.startIfDown();
+    assertThat(read().tables()).hasSize(2);
   }
 
   /** The old disk says that the third member is excused, which then held the only other copy. */
