@@ -85,7 +85,7 @@ final class StatusCommand implements Callable<Integer> {
                   ? node.address().equals(catalog.leader())
                   : null,
               health,
-              node.memberRole() == Member.Role.CATALOG && health != null
+              (node.memberRole() == Member.Role.CATALOG && health != null)
                   ? !catalog.absences().isOut(node.address())
                   : null,
               node.sqlPort() == 0 ? null : node.sqlPort(),

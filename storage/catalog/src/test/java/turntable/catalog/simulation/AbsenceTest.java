@@ -2,7 +2,6 @@ package turntable.catalog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import turntable.catalog.raft.Tuning;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +17,7 @@ import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.Sighting;
+import turntable.catalog.raft.Tuning;
 import turntable.net.Address;
 
 /** A member that is taken out of the voters, and what the other two can then do without it. */
