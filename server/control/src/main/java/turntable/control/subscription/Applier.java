@@ -16,11 +16,17 @@ import turntable.sql.SqlState;
 
 /** Applies a run of whole source transactions in one of this cluster's, with their position. */
 final class Applier {
+  /** Hears of each change that is applied, by the source's numbers for both. */
+  interface Tracker {
+    void note(long table, int transaction);
+  }
+
   private final Source source;
   private final Sql target;
   private final Progress progress;
   private final long oneByOneUntil;
   private final boolean stopsAtDoubt;
+  private final Tracker tracker;
 
   // All by the tables' ids on the source.
   private final Map<Long, Output.Relation> relations = new HashMap<>();
@@ -36,13 +42,15 @@ final class Applier {
   private final Set<NetChanges> written = new HashSet<>();
 
   private long transaction;
+  private int transactionNumber;
   private @Nullable Applying announced;
 
   /**
    * @param oneByOneUntil up to this position, no change is gathered with another
    * @param stopsAtDoubt whether it starts over at a table that needs a comparison
    */
-  Applier(Source source, Sql target, Progress progress, long oneByOneUntil, boolean stopsAtDoubt) {
+  Applier(Source source, Sql target, Progress progress, long oneByOneUntil, boolean stopsAtDoubt, Tracker tracker) {
+    this.tracker = tracker;
     this.source = source;
     this.target = target;
     this.progress = progress;
@@ -78,6 +86,7 @@ final class Applier {
     switch (message) {
       case Output.Begin begin -> {
         transaction = begin.commitPosition();
+        transactionNumber = begin.transaction();
         lastDescribed = 0;
         if (transaction >= progress.position()) {
           announce(usually());
@@ -99,6 +108,9 @@ final class Applier {
           rootsOfWrittenPartitions.put(lastDescribed, change.relation());
         }
         lastDescribed = 0;
+        if (table != null) {
+          tracker.note(change.relation(), transactionNumber);
+        }
         if (table != null && goesOneByOne()) {
           beingWritten = change.relation();
           table.writer.write(change);
@@ -135,6 +147,11 @@ final class Applier {
       }
     }
     requireFollowed(ids);
+  }
+
+  /** Only while nothing else is uncommitted. */
+  void advanceHorizons(SentWrites sent) throws SQLException {
+    sent.advanceHorizons(source, target, progress);
   }
 
   private void requireFollowed(Collection<Long> ids) throws SQLException {

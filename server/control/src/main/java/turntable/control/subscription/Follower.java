@@ -1,13 +1,13 @@
 package turntable.control.subscription;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -57,6 +57,11 @@ final class Follower {
 
   /** The ids of the tables that the source has truncated since the last comparison. */
   private final Set<Long> truncated = new HashSet<>();
+
+  /** The ids of the tables whose publications leave out a kind of change. */
+  private Set<Long> partlySent = Set.of();
+
+  private final SentWrites sent = new SentWrites();
 
   Follower(Subscription subscription) {
     this.subscription = subscription;
@@ -116,17 +121,23 @@ final class Follower {
       Progress progress = new Progress(target, subscription);
       applied = progress.position();
       source.requireSameServer(progress);
+      long horizon = source.horizon();
       List<Published> published = source.published();
+      partlySent =
+          published.stream().filter(table -> !table.complete()).map(Published::id).collect(toSet());
       String started = source.started();
       reviewProgress(target, progress, published, started);
       copyNewTables(new Copier(servers, source, target, progress), published);
+      noteFirstHorizons(target, progress, published, horizon);
       List<Published> doubted = published.stream().filter(progress::doubts).toList();
       // A command compares the tables itself.
       compares = until == FOR_EVER && !doubted.isEmpty();
       if (compares) {
         try (Snapshot snapshot = Snapshot.take(servers)) {
           apply(servers, source, target, progress, snapshot.position());
-          settle(servers, target, progress, doubted, snapshot, started);
+          new Doubts(servers, target, progress, sent, truncated)
+              .settle(doubted, snapshot, started, horizon);
+          truncated.clear();
         }
         throw new StartOver("tables have been compared");
       }
@@ -181,56 +192,28 @@ final class Follower {
     }
   }
 
-  private void settle(
-      Servers servers,
-      Sql target,
-      Progress progress,
-      List<Published> doubted,
-      Snapshot snapshot,
-      String started)
-      throws SQLException {
-    Map<String, Comparison.Verdict> verdicts =
-        Comparison.of(servers, doubted.stream().map(Published::name).toList(), snapshot);
-    for (Published table : doubted) {
-      Comparison.Verdict verdict = verdicts.get(table.name());
-      if (verdict != null
-          && (verdict.same()
-              || table.sends().explain(verdict)
-              || triggersExplain(target, table, verdict))) {
-        progress.noteAgreement(target, table, started);
-      } else if (verdict != null) {
-        requireNoSecondFiring(target, table, verdict);
-        progress.giveUp(target, table.id());
+  private static void noteFirstHorizons(
+      Sql target, Progress progress, List<Published> published, long horizon) throws SQLException {
+    target.atomically(() -> {
+      for (Published table : published) {
+        if (progress.horizonOf(table) == 0 && !progress.doubts(table)) {
+          progress.noteHorizon(target, table, horizon);
+        }
       }
-    }
-    truncated.clear();
+    });
   }
 
-  /**
-   * Triggers may change rows, or send them all elsewhere. A new copy would fire them twice for each
-   * row, so neither a truncation nor an empty table is reason enough for one.
-   */
-  private boolean triggersExplain(Sql target, Published table, Comparison.Verdict verdict)
-      throws SQLException {
-    return (truncated.contains(table.id()) || verdict.rows() == 0)
-        && Table.interceptsRows(target, table.name());
-  }
-
-  /** An empty table would be copied at once, but a trigger may have emptied it. */
-  private static void requireNoSecondFiring(Sql target, Published table, Comparison.Verdict verdict)
-      throws SQLException {
-    if (verdict.rows() == 0 && Table.firesTriggers(target, table.name())) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "%s lacks the source's rows, and a new copy could fire its triggers twice; disable them until it is copied",
-          table.name());
+  /** Only a table that is sent in part, or that has triggers here, can be meant to differ. */
+  private void noteSent(long table, int transaction) {
+    if (oneByOneUntil == FOR_EVER || partlySent.contains(table)) {
+      sent.note(table, transaction);
     }
   }
 
   private void apply(Servers servers, Source source, Sql target, Progress progress, long until)
       throws SQLException {
     try (ChangeStream stream = ChangeStream.open(servers, source, progress)) {
-      Applier applier = new Applier(source, target, progress, oneByOneUntil, until == FOR_EVER);
+      Applier applier = new Applier(source, target, progress, oneByOneUntil, until == FOR_EVER, this::noteSent);
       try {
         target.atomically(() -> follow(source, stream, applier, until));
       } catch (SQLException failed) {
@@ -263,13 +246,19 @@ final class Follower {
     Instant newest = null;
     Deadline idleAdvance = Deadline.after(Duration.ZERO);
     Deadline look = Deadline.after(Duration.ZERO);
+    boolean idle = false;
     pulse.noteNewStream();
     while (applied < until) {
-      if (look.passed() && open == null && taken == applied) {
+      boolean between = open == null && taken == applied;
+      if (between && until == FOR_EVER && sent.anyLately() && (idle || look.passed())) {
+        applier.advanceHorizons(sent);
+      }
+      if (between && look.passed()) {
         applier.requireAllFollowed();
         look = Deadline.after(LOOK_EVERY);
       }
       Output message = stream.next();
+      idle = message == null;
       if (message instanceof Output.Begin begin && begin.commitPosition() >= until) {
         commit(stream, applier, Math.max(taken, until));
         return;

@@ -18,7 +18,7 @@ import turntable.sql.SqlState;
 sealed interface Output {
   Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
 
-  record Begin(long commitPosition, long micros) implements Output {
+  record Begin(long commitPosition, long micros, int transaction) implements Output {
     Instant committedAt() {
       return EPOCH.plus(micros, ChronoUnit.MICROS);
     }
@@ -61,7 +61,7 @@ sealed interface Output {
 
   private static Output readKind(byte kind, ByteBuffer in) {
     return switch (kind) {
-      case 'B' -> new Begin(in.getLong(), in.getLong());
+      case 'B' -> new Begin(in.getLong(), in.getLong(), in.getInt());
       case 'C' -> new Commit(in.getLong(in.position() + 1 + Long.BYTES));
       case 'R' -> relation(in);
       case 'I', 'U', 'D' -> change(kind, in);

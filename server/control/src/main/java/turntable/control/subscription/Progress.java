@@ -28,6 +28,9 @@ final class Progress {
   /** Among the memberships, marks the start of the server that gave the copy. */
   private static final String STARTED = "@";
 
+  /** Among the memberships, marks the {@link #horizonOf horizon}. */
+  private static final String HORIZON = "^";
+
   /** No table's own stamp starts with this. */
   private static final String DOUBTED = "?";
 
@@ -196,6 +199,33 @@ final class Progress {
     Copy copy = copyOf(published.id());
     if (copy != null) {
       noteCopy(target, published, copy.position(), started);
+    }
+  }
+
+  /**
+   * No transaction of the source before this one has changed the table's stamp since it was stored.
+   * Zero if none is known.
+   */
+  long horizonOf(Published published) {
+    Copy copy = copyOf(published.id());
+    return Stream.ofNullable(copy)
+        .flatMap(each -> each.memberships().stream())
+        .filter(each -> each.startsWith(HORIZON))
+        .mapToLong(each -> Long.parseLong(each.substring(HORIZON.length())))
+        .findAny()
+        .orElse(0);
+  }
+
+  /** {@code horizon} is a {@link Source#horizon} from before the table's stamp was read. */
+  void noteHorizon(Sql target, Published published, long horizon) throws SQLException {
+    Copy copy = copyOf(published.id());
+    if (copy != null && horizon > horizonOf(published)) {
+      List<String> marked =
+          Stream.concat(
+                  copy.memberships().stream().filter(each -> !each.startsWith(HORIZON)),
+                  Stream.of(HORIZON + horizon))
+              .toList();
+      store(target, new Copy(copy.name(), copy.position(), marked, copy.stamp()));
     }
   }
 

@@ -66,6 +66,12 @@ record Source(Sql sql, Subscription subscription) {
     return sql.texts("SELECT extract(epoch FROM pg_postmaster_start_time())::text").getFirst();
   }
 
+  /** Every transaction before this one has ended. */
+  long horizon() throws SQLException {
+    return Long.parseLong(
+        sql.texts("SELECT txid_snapshot_xmin(txid_current_snapshot())").getFirst());
+  }
+
   /** Of the log that is on disk, which is all that the source sends. */
   long logEnd() throws SQLException {
     return LogSequenceNumber.valueOf(sql.texts("SELECT pg_current_wal_flush_lsn()").getFirst())

@@ -271,7 +271,7 @@ record Table(
   }
 
   /** For FROM: a parent by inheritance without its children, which are published by themselves. */
-  private String ownRows() {
+  String ownRows() {
     return (partitioned ? "" : "ONLY ") + quoted;
   }
 }

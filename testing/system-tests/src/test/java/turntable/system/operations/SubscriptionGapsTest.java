@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 
@@ -184,15 +183,93 @@ class SubscriptionGapsTest extends SubscriptionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "excused-gaps", withExceptions = AssertionError.class)
   void soTheyAreIfATriggerSendsAllRowsElsewhere() throws Exception {
     onBoth(TABLE);
+    sendRowsElsewhere();
+    requireUnsentRowNoticed();
+  }
+
+  /** A deleted row stays here, so the counts differ as the publication allows. */
+  @Test
+  void aPublicationWithoutDeletesExcusesNoOtherGap() throws Exception {
+    onBoth(TABLE + "; CREATE SCHEMA aside");
+    run(source, "INSERT INTO t VALUES (1, 1)");
+    follow("TABLES IN SCHEMA public WITH (publish = 'insert, update')");
+    String spell = "ALTER TABLE t SET UNLOGGED; UPDATE t SET v = v + 1; ALTER TABLE t SET LOGGED";
+    for (List<String> gap :
+        List.of(
+            List.of(spell),
+            List.of(spell, "VACUUM FULL t"),
+            List.of("UPDATE t SET v = 7; ALTER TABLE t ALTER v TYPE int USING v * 100"),
+            List.of(
+                "ALTER TABLE t SET SCHEMA aside; UPDATE aside.t SET v = 3; ALTER TABLE aside.t SET SCHEMA public"),
+            List.of(
+                "ALTER PUBLICATION p SET (publish = 'insert'); UPDATE t SET v = 4; ALTER PUBLICATION p SET (publish = 'insert, update')"))) {
+      run(source, "INSERT INTO t VALUES (9, 9); DELETE FROM t WHERE id = 9");
+      await("SELECT count(*) FROM t", "2");
+      disable();
+      run(source, gap.toArray(String[]::new));
+      run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+      assertThat(settledState()).as(gap.toString()).isEqualTo("stopped");
+      run(cluster, "TRUNCATE t", "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+      awaitFollowing();
+      assertSameRows("TABLE t");
+    }
+  }
+
+  @Test
+  void anArchiveGoesOnThroughCommandsThatLoseNothingButNotPastALoadedPartition() throws Exception {
+    onBoth(TABLE + " PARTITION BY RANGE (id)");
+    run(cluster, "CREATE TABLE everything PARTITION OF t DEFAULT");
+    String partition = "CREATE TABLE t%1$d PARTITION OF t FOR VALUES FROM (%1$d0) TO (%1$d9)";
+    run(source, partition.formatted(1));
+    follow("TABLE t WITH (publish = 'insert', publish_via_partition_root)");
+    run(source, "INSERT INTO t VALUES (10), (11), (12), (13); DELETE FROM t WHERE id > 10");
+    await("SELECT count(*) FROM t", "4");
+    for (String command :
+        List.of(
+            "VACUUM FULL t",
+            "TRUNCATE t; INSERT INTO t VALUES (14)",
+            partition.formatted(2) + "; INSERT INTO t VALUES (20)",
+            "DROP TABLE t1",
+            "ALTER TABLE t DROP v")) {
+      disable();
+      run(source, command);
+      run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+      assertThat(settledState()).as(command).isEqualTo("following");
+    }
+    run(
+        source,
+        "CREATE TABLE t3 (LIKE t); INSERT INTO t3 VALUES (30)",
+        "ALTER TABLE t ATTACH PARTITION t3 FOR VALUES FROM (30) TO (39)");
+    awaitStop("public.t must be empty");
+  }
+
+  @Test
+  void aTableWhoseTriggerSendsRowsElsewhereMayBeVacuumed() throws Exception {
+    onBoth(TABLE);
+    sendRowsElsewhere();
+    follow("ALL TABLES");
+    run(source, "INSERT INTO t VALUES (1)");
+    await("SELECT count(*) FROM log", "1");
+    run(source, "VACUUM FULL t", "INSERT INTO t VALUES (2)");
+    await("SELECT count(*) FROM log", "2");
+    awaitFollowing();
+    run(source, "TRUNCATE t", "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (3); ALTER TABLE t SET LOGGED");
+    awaitStop("public.t lacks");
+  }
+
+  private void sendRowsElsewhere() throws Exception {
     logChangesTo();
     run(
         cluster,
         "CREATE TRIGGER away BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION note()",
         "ALTER TABLE t ENABLE REPLICA TRIGGER away");
-    requireUnsentRowNoticed();
+  }
+
+  private String settledState() throws Exception {
+    await("SELECT state IN ('following', 'stopped') FROM turntable.subscriptions", "t");
+    return ask(cluster, "SELECT state FROM turntable.subscriptions");
   }
 
   private void requireUnsentRowNoticed() throws Exception {
