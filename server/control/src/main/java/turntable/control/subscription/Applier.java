@@ -49,7 +49,13 @@ final class Applier {
    * @param oneByOneUntil up to this position, no change is gathered with another
    * @param stopsAtDoubt whether it starts over at a table that needs a comparison
    */
-  Applier(Source source, Sql target, Progress progress, long oneByOneUntil, boolean stopsAtDoubt, Tracker tracker) {
+  Applier(
+      Source source,
+      Sql target,
+      Progress progress,
+      long oneByOneUntil,
+      boolean stopsAtDoubt,
+      Tracker tracker) {
     this.tracker = tracker;
     this.source = source;
     this.target = target;

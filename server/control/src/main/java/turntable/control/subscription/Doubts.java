@@ -70,8 +70,7 @@ record Doubts(
    * Triggers may change rows, or send them all elsewhere. A new copy would fire them twice for each
    * row, so neither a truncation nor an empty table is reason enough for one.
    */
-  private boolean triggersExplain(Published table, Comparison.Verdict verdict)
-      throws SQLException {
+  private boolean triggersExplain(Published table, Comparison.Verdict verdict) throws SQLException {
     return (truncated.contains(table.id()) || verdict.rows() == 0)
         && Table.interceptsRows(target, table.name());
   }

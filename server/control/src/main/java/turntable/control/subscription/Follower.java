@@ -213,7 +213,8 @@ final class Follower {
   private void apply(Servers servers, Source source, Sql target, Progress progress, long until)
       throws SQLException {
     try (ChangeStream stream = ChangeStream.open(servers, source, progress)) {
-      Applier applier = new Applier(source, target, progress, oneByOneUntil, until == FOR_EVER, this::noteSent);
+      Applier applier =
+          new Applier(source, target, progress, oneByOneUntil, until == FOR_EVER, this::noteSent);
       try {
         target.atomically(() -> follow(source, stream, applier, until));
       } catch (SQLException failed) {

@@ -354,7 +354,8 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
   void aDropThatFailsLeavesItEnabled() throws Exception {
     follow("ALL TABLES");
     run(cluster, "ALTER SUBSCRIPTION s CONNECTION '" + connection() + " dbname=missing'");
-    assertThatThrownBy(() -> run(cluster, "DROP SUBSCRIPTION s")).hasMessageContaining("missing");
+    assertThatThrownBy(() -> run(cluster, "DROP SUBSCRIPTION s"))
+        .hasMessageContaining("database does not exist");
     assertThat(ask(cluster, "SELECT state FROM turntable.subscriptions")).isNotEqualTo("disabled");
   }
 

@@ -255,7 +255,10 @@ class SubscriptionGapsTest extends SubscriptionFixture {
     run(source, "VACUUM FULL t", "INSERT INTO t VALUES (2)");
     await("SELECT count(*) FROM log", "2");
     awaitFollowing();
-    run(source, "TRUNCATE t", "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (3); ALTER TABLE t SET LOGGED");
+    run(
+        source,
+        "TRUNCATE t",
+        "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (3); ALTER TABLE t SET LOGGED");
     awaitStop("public.t lacks");
   }
 
