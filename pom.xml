@@ -16,6 +16,7 @@
     <module>storage/catalog</module>
     <module>storage/blob</module>
     <module>storage/s3</module>
+    <module>storage/lake</module>
     <module>storage/table</module>
     <module>spark/dialect-b</module>
     <module>spark/rewrite</module>
@@ -85,6 +86,23 @@
         <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-format-structures</artifactId>
         <version>1.18.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.iceberg</groupId>
+        <artifactId>iceberg-api</artifactId>
+        <version>1.12.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.iceberg</groupId>
+        <artifactId>iceberg-core</artifactId>
+        <version>1.12.0</version>
+        <exclusions>
+          <!-- For its REST client. -->
+          <exclusion>
+            <groupId>org.apache.httpcomponents.client5</groupId>
+            <artifactId>httpclient5</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

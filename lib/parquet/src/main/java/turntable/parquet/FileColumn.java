@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import turntable.sql.SqlException;
 
@@ -120,19 +121,19 @@ record FileColumn(
     }
     SchemaElement element = node.element();
     ConvertedType mark = element.getConverted_type();
+    LogicalType logical = element.getLogicalType();
     Node inner = node.children().getFirst();
     boolean wraps = node.children().size() == 1 && inner.is(FieldRepetitionType.REPEATED);
-    if (mark == ConvertedType.LIST
-        || (element.isSetLogicalType() && element.getLogicalType().isSetLIST())) {
+    if (mark == ConvertedType.LIST || (logical != null && logical.isSetLIST())) {
       return wraps ? Form.LIST : Form.UNKNOWN;
     }
     if (mark == ConvertedType.MAP
         || mark == ConvertedType.MAP_KEY_VALUE
-        || (element.isSetLogicalType() && element.getLogicalType().isSetMAP())) {
+        || (logical != null && logical.isSetMAP())) {
       int parts = inner.children().size();
       return wraps && (parts == 1 || parts == 2) ? Form.MAP : Form.UNKNOWN;
     }
-    return mark == null && !element.isSetLogicalType() ? Form.STRUCT : Form.UNKNOWN;
+    return mark == null && logical == null ? Form.STRUCT : Form.UNKNOWN;
   }
 
   /** The format's rules for the lists of early writers, which have two levels and not three. */

@@ -12,7 +12,7 @@ import turntable.sql.type.DateTimes;
 /**
  * Decodes dates and times. DuckDB writes its infinities as the greatest number and its negation.
  */
-final class FileTimes {
+public final class FileTimes {
   private static final int JULIAN_DAY_OF_1970 = 2_440_588;
   private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
   private static final long DAY_OF_1900 = LocalDate.of(1900, 1, 1).toEpochDay();
@@ -34,7 +34,8 @@ final class FileTimes {
 
   private FileTimes() {}
 
-  private static long date(long days) {
+  /** A stored number of days as a date. */
+  public static long date(long days) {
     if (days <= Integer.MIN_VALUE) {
       throw overflow(
           "a date is the least 32-bit integer, which some writers use for a missing one");
@@ -42,17 +43,19 @@ final class FileTimes {
     return Math.abs(days) == Integer.MAX_VALUE ? infinity(days) : DateTimes.checkDate(days);
   }
 
+  /** A stored count of some unit as a timestamp. */
+  public static long timestamp(long count, TimeUnit unit) {
+    if (count == Long.MIN_VALUE) {
+      throw overflow(
+          "a time is the least 64-bit integer, which some writers use for a missing one");
+    }
+    return Math.abs(count) == Long.MAX_VALUE
+        ? infinity(count)
+        : DateTimes.checkTimestamp(micros(count, unit));
+  }
+
   static Longs timestamps(TimeUnit unit) {
-    Decoding.ToLong exact =
-        (count, _) -> {
-          if (count == Long.MIN_VALUE) {
-            throw overflow(
-                "a time is the least 64-bit integer, which some writers use for a missing one");
-          }
-          return Math.abs(count) == Long.MAX_VALUE
-              ? infinity(count)
-              : DateTimes.checkTimestamp(micros(count, unit));
-        };
+    Decoding.ToLong exact = (count, _) -> timestamp(count, unit);
     return unit == TimeUnit.MICROSECONDS
         ? new Longs(EARLY_DAY * DateTimes.DAY, LATE_DAY * DateTimes.DAY, exact)
         : Longs.converted(exact);

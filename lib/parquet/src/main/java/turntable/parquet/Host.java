@@ -1,6 +1,6 @@
 package turntable.parquet;
 
-/** What a reader needs of the statement that it works for. */
+/** What a reader needs of the statement that it works for. Both throw only SqlException. */
 public interface Host {
   /** Takes memory, or gives it back if negative. It throws if there is none. */
   void reserve(long bytes);

@@ -118,7 +118,8 @@ final class NestedReader implements ColumnReader {
     }
   }
 
-  private <T> List<T> entries(FileColumn column, List<LeafCursor> cursors, Supplier<T> entry) {
+  private <T extends @Nullable Object> List<T> entries(
+      FileColumn column, List<LeafCursor> cursors, Supplier<T> entry) {
     List<T> entries = new ArrayList<>();
     LeafCursor lead = cursors.getFirst();
     if (lead.definition() == column.defined()) {

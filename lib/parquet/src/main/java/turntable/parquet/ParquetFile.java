@@ -149,10 +149,11 @@ public final class ParquetFile {
 
   /** The one of these siblings that holds a field, if any does. */
   @Nullable FileColumn find(Field field, List<FileColumn> siblings) {
+    boolean byId = hasIds && field.id() != Field.NO_ID;
     FileColumn found = null;
     for (FileColumn column : siblings) {
-      if (hasIds && field.id() != Field.NO_ID
-          ? hasId(column.element()) && column.element().getField_id() == field.id()
+      if (byId
+          ? (hasId(column.element()) && column.element().getField_id() == field.id())
           : field.storedNames().contains(column.name())) {
         if (found != null) {
           throw SqlException.unsupported(

@@ -58,11 +58,17 @@ public final class Answers {
 
   /** The fields' values in each row of {@code from}, which is DuckDB's SQL. */
   public static List<List<Object>> ofDuckDb(List<Field> fields, String from) throws SQLException {
+    try (Connection duck = duckDb()) {
+      return ofDuckDb(duck, fields, from);
+    }
+  }
+
+  public static List<List<Object>> ofDuckDb(Connection duck, List<Field> fields, String from)
+      throws SQLException {
     String columns = fields.stream().map(Answers::asText).collect(Collectors.joining(", "));
     List<List<Object>> rows = new ArrayList<>();
-    try (Connection duck = duckDb();
-        ResultSet found =
-            duck.createStatement().executeQuery("SELECT " + columns + " FROM " + from)) {
+    try (ResultSet found =
+        duck.createStatement().executeQuery("SELECT " + columns + " FROM " + from)) {
       while (found.next()) {
         List<Object> row = new ArrayList<>();
         for (int i = 0; i < fields.size(); i++) {

@@ -4,14 +4,14 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /** A statement with 32 MB. */
-final class Budget implements Host {
+public final class Budget implements Host {
   private static final long MEMORY_BYTES = 32 << 20;
 
-  long reserved;
-  boolean cancelled;
+  public long reserved;
+  public volatile boolean cancelled;
 
   @Override
-  public void reserve(long bytes) {
+  public synchronized void reserve(long bytes) {
     if (reserved + bytes > MEMORY_BYTES) {
       throw new SqlException(SqlState.OUT_OF_MEMORY, "no memory");
     }

@@ -10,15 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Bucket(String endpoint, String region, String bucket, @Nullable String prefix) {
   public Bucket {
-    if (endpoint == null
-        || !endpoint.matches(
-            "(https://[A-Za-z0-9.-]+|http://(localhost|127(\\.[0-9]+){3}))(:[0-9]{1,5})?/?")) {
-      throw new IllegalArgumentException(
-          "the S3 endpoint must be https://HOST[:PORT], or http:// on loopback");
-    }
-    if (region == null || !region.matches("[A-Za-z0-9-]+")) {
-      throw new IllegalArgumentException("the S3 region must be a name such as us-east-1");
-    }
+    requireService(endpoint, region);
     // Directory buckets do not list in order, which clean-up relies on.
     if (bucket == null
         || !bucket.matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")
@@ -29,6 +21,18 @@ public record Bucket(String endpoint, String region, String bucket, @Nullable St
     if (prefix != null && !prefix.matches("[\\w-][\\w.-]*(/[\\w-][\\w.-]*)*")) {
       throw new IllegalArgumentException(
           "the S3 prefix must be folder names of letters, digits, dots, hyphens and underscores, with slashes between");
+    }
+  }
+
+  static void requireService(String endpoint, String region) {
+    if (endpoint == null
+        || !endpoint.matches(
+            "(https://[A-Za-z0-9.-]+|http://(localhost|127(\\.[0-9]+){3}))(:[0-9]{1,5})?/?")) {
+      throw new IllegalArgumentException(
+          "the S3 endpoint must be https://HOST[:PORT], or http:// on loopback");
+    }
+    if (region == null || !region.matches("[A-Za-z0-9-]+")) {
+      throw new IllegalArgumentException("the S3 region must be a name such as us-east-1");
     }
   }
 

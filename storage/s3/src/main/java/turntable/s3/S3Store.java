@@ -1,9 +1,9 @@
 package turntable.s3;
 
 import static java.util.Objects.requireNonNull;
+import static turntable.s3.Connection.PATIENCE;
 
 import java.io.ByteArrayInputStream;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,25 +21,17 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.ResponseBytes;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 import turntable.blob.BlobException;
@@ -58,7 +50,7 @@ public final class S3Store implements BlobStore {
       this(id, secret, null);
     }
 
-    private AwsCredentials credentials() {
+    AwsCredentials credentials() {
       return token == null
           ? AwsBasicCredentials.create(id, secret)
           : AwsSessionCredentials.create(id, secret, token);
@@ -70,20 +62,11 @@ public final class S3Store implements BlobStore {
     }
   }
 
-  /**
-   * For a request that does not move. It leaves a statement time to fail before its ten seconds are
-   * up.
-   */
-  private static final Duration PATIENCE = Duration.ofSeconds(6);
-
   /** A server that has just started may hold its first uploads. */
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(30);
 
   /** A server may take longer to answer a larger upload, once it has it all. */
   private static final long SLOWEST_BYTES_PER_SECOND = 4 << 20;
-
-  /** A listing that keeps pointing at the same page would never end. */
-  private static final int MAX_REPEATS_OF_A_PAGE = 3;
 
   private static final int MAX_KEYS_PER_PAGE = 1_000;
 
@@ -103,9 +86,10 @@ public final class S3Store implements BlobStore {
   private record Span(int start, int end) {}
 
   private final Bucket bucket;
+  private final Connection connection;
   private final S3Client client;
   private final Supplier<Key> keys;
-  private volatile Key key;
+  private final boolean guest;
 
   public S3Store(Bucket bucket, Key key) {
     this(bucket, () -> key);
@@ -125,34 +109,9 @@ public final class S3Store implements BlobStore {
   private S3Store(Bucket bucket, Supplier<Key> keys, List<ExecutionInterceptor> signers) {
     this.bucket = bucket;
     this.keys = keys;
-    key = keys.get();
-    client =
-        S3Client.builder()
-            .endpointOverride(URI.create(bucket.endpoint()))
-            .region(Region.of(bucket.region()))
-            .credentialsProvider(() ->
-                signers.isEmpty()
-                    ? key.credentials()
-                    : AnonymousCredentialsProvider.create().resolveCredentials())
-            // Each of these would otherwise come from the environment, and the mode could ask a
-            // metadata service.
-            .defaultsMode(DefaultsMode.STANDARD)
-            .dualstackEnabled(false)
-            .fipsEnabled(false)
-            .forcePathStyle(true)
-            // Not every service that speaks S3 knows the newer checksums. Content-MD5 and our own
-            // cover the same ground.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(
-                s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
-            .httpClientBuilder(_ -> new WatchedHttp())
-            .overrideConfiguration(calls ->
-                calls
-                    .defaultProfileFile(ProfileFile.aggregator().build())
-                    .executionInterceptors(signers)
-                    .retryStrategy(Attempts.retryStrategy()))
-            .build();
+    guest = !signers.isEmpty();
+    connection = new Connection(bucket.endpoint(), bucket.region(), keys, signers);
+    client = connection.client();
   }
 
   public Bucket bucket() {
@@ -215,7 +174,7 @@ public final class S3Store implements BlobStore {
                     contents.length,
                     "application/octet-stream"));
           } catch (SdkClientException e) {
-            throw key.equals(NO_KEY) ? e : refusalBehind(e);
+            throw guest ? e : refusalBehind(e);
           }
         });
   }
@@ -323,7 +282,6 @@ public final class S3Store implements BlobStore {
         "could not read " + name + ": the object in S3 is too short, or fails its checksum");
   }
 
-  /** A page may be short, or even empty, without being the last. */
   @Override
   public List<String> list(String after, int limit) {
     String folder = bucket.keyOf("");
@@ -334,33 +292,16 @@ public final class S3Store implements BlobStore {
             .startAfter(after.isEmpty() ? null : folder + after)
             .maxKeys(Math.min(limit, MAX_KEYS_PER_PAGE));
     List<String> names = new ArrayList<>();
-    for (int repeats = 0; repeats < MAX_REPEATS_OF_A_PAGE; ) {
-      ListObjectsV2Request request = next.build();
-      ListObjectsV2Response page =
-          call("list objects", PATIENCE, () -> whole(client.listObjectsV2(request)));
-      page.contents().stream()
-          .limit(limit - names.size())
-          .forEach(object -> names.add(object.key().substring(folder.length())));
-      if (!page.isTruncated() || names.size() == limit) {
-        return names;
-      }
-      repeats = page.nextContinuationToken().equals(request.continuationToken()) ? repeats + 1 : 0;
-      next.continuationToken(page.nextContinuationToken());
-    }
-    throw new BlobException(
-        Reason.UNAVAILABLE,
-        "could not list objects in " + bucket + ": S3 keeps giving the same page");
-  }
-
-  /**
-   * S3 may answer 200 with a body that is no listing, which the client would take for an empty one.
-   */
-  private static ListObjectsV2Response whole(ListObjectsV2Response page) {
-    String next = page.nextContinuationToken();
-    if (page.isTruncated() == null || (page.isTruncated() && (next == null || next.isEmpty()))) {
-      throw SdkClientException.create("S3 answered with an incomplete listing");
-    }
-    return page;
+    connection.list(
+        failureTo("list objects"),
+        next,
+        page -> {
+          page.stream()
+              .limit(limit - names.size())
+              .forEach(object -> names.add(object.key().substring(folder.length())));
+          return names.size() < limit;
+        });
+    return names;
   }
 
   @Override
@@ -373,31 +314,15 @@ public final class S3Store implements BlobStore {
   }
 
   private <T> T call(String what, Duration patience, Supplier<T> request) {
-    String failure = "could not " + what + " in " + bucket + ": ";
-    Key used = key;
-    try {
-      return Attempts.within(patience, request);
-    } catch (S3Exception e) {
-      Reason reason = ErrorAnswers.reasonFor(e);
-      if (reason == Reason.DENIED) {
-        key = keys.get();
-        if (!key.equals(used)) {
-          return call(what, patience, request);
-        }
-      }
-      throw new BlobException(reason, failure + ErrorAnswers.describe(e));
-    } catch (SdkException e) {
-      throw new BlobException(
-          Reason.UNAVAILABLE,
-          failure
-              + (e instanceof ApiCallTimeoutException
-                  ? bucket.endpoint() + " did not serve it in time"
-                  : e.getMessage()));
-    }
+    return connection.call(failureTo(what), patience, request);
+  }
+
+  private String failureTo(String what) {
+    return "could not " + what + " in " + bucket + ": ";
   }
 
   @Override
   public void close() {
-    client.close();
+    connection.close();
   }
 }

@@ -1,6 +1,6 @@
 /**
- * An S3 bucket as the blob store. The client takes nothing from the environment: no region,
- * credentials, proxy or profile.
+ * An S3 bucket as the blob store, and others' files in S3. The client takes nothing from the
+ * environment: no region, credentials, proxy or profile.
  */
 @NullMarked
 package turntable.s3;

@@ -30,6 +30,7 @@ class ModuleDependenciesTest {
           "rewrite",
           "dialectb",
           "table",
+          "lake",
           "parquet",
           "kernel",
           "s3",
@@ -51,7 +52,7 @@ class ModuleDependenciesTest {
 
   @Test
   void proxyKnowsNoEngineAndNoDataFile() {
-    forbid("proxy", List.of("engine", "dialectb", "table", "s3", "blob"));
+    forbid("proxy", List.of("engine", "dialectb", "table", "lake", "s3", "blob"));
   }
 
   @Test
@@ -74,6 +75,20 @@ class ModuleDependenciesTest {
   @Test
   void theProductKnowsNoLoadGenerator() {
     TOP_DOWN.stream().skip(1).forEach(module -> forbid(module, List.of("bench")));
+  }
+
+  /**
+   * An engine that scans a lake's files must not wait for Iceberg's readers of metadata to load.
+   */
+  @Test
+  void aLakesScanUsesOnlyIcebergsHash() {
+    noClasses()
+        .that()
+        .resideInAPackage("turntable.lake")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("org\\.apache\\.(avro|iceberg)\\.(?!util\\.BucketUtil).*")
+        .check(CLASSES);
   }
 
   @Test

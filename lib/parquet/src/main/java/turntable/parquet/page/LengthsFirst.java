@@ -22,6 +22,6 @@ final class LengthsFirst implements ValueDecoder {
 
   @Override
   public byte[] bytes() {
-    return in.array();
+    return Packed.arrayOf(in);
   }
 }

@@ -19,9 +19,16 @@ public final class Packed {
     return ByteBuffer.wrap(bytes, start, length).order(ByteOrder.LITTLE_ENDIAN);
   }
 
+  public static byte[] arrayOf(ByteBuffer in) {
+    if (in.arrayOffset() != 0) {
+      throw new IllegalStateException("a buffer does not wrap its whole array");
+    }
+    return in.array();
+  }
+
   /** The buffer's next bytes, which it moves past. */
   public static ByteBuffer take(ByteBuffer in, int length) {
-    return wrap(in.array(), skip(in, length), length);
+    return wrap(arrayOf(in), skip(in, length), length);
   }
 
   /** Returns where the skipped bytes start. */
@@ -51,7 +58,7 @@ public final class Packed {
   static void unpack(ByteBuffer in, long first, int width, long[] into, int start, int count) {
     long end = first + (long) count * width;
     Objects.checkFromToIndex(first, end, (long) in.limit() * Byte.SIZE);
-    byte[] bytes = in.array();
+    byte[] bytes = arrayOf(in);
     if (width == 0) {
       Arrays.fill(into, start, start + count, 0);
     } else if (width <= BITS_PER_READ && (end >> 3) + Long.BYTES <= bytes.length) {

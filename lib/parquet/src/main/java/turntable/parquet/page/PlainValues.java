@@ -35,7 +35,7 @@ public final class PlainValues implements ValueDecoder {
   static PlainValues ofSplitStreams(Type type, int fixedLength, ByteBuffer in) {
     int width = widthOf(type, fixedLength);
     int count = in.remaining() / width;
-    byte[] split = in.array();
+    byte[] split = Packed.arrayOf(in);
     byte[] joined = new byte[count * width];
     for (int stream = 0; stream < width && count > 0; stream++) {
       int from = in.position() + stream * count;
@@ -48,12 +48,12 @@ public final class PlainValues implements ValueDecoder {
 
   @Override
   public byte[] bytes() {
-    return in.array();
+    return Packed.arrayOf(in);
   }
 
   @Override
   public void read(long[] into, int count) {
-    byte[] bytes = in.array();
+    byte[] bytes = Packed.arrayOf(in);
     int at = Packed.skip(in, (long) count * width);
     switch (type) {
       case BOOLEAN -> {
@@ -80,7 +80,7 @@ public final class PlainValues implements ValueDecoder {
   }
 
   private void readWithLengths(long[] into, int count) {
-    byte[] bytes = in.array();
+    byte[] bytes = Packed.arrayOf(in);
     int at = in.position();
     int limit = in.limit();
     for (int i = 0; i < count; i++) {

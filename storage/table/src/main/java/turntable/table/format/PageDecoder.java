@@ -37,7 +37,7 @@ public final class PageDecoder {
       case BOOLEAN, INT32, INT64, DECIMAL, DOUBLE -> PackedColumn.ofNumbers(values, nulls);
       case DATE -> PackedColumn.ofNumbers(withInfinities(values), nulls);
       case TEXT, BYTES, WIDE_DECIMAL, NUMERIC_TEXT, UUID_TEXT, TAGGED ->
-          PackedColumn.ofEntries(in.array(), starts(values, nulls), nulls != null);
+          PackedColumn.ofEntries(Packed.arrayOf(in), starts(values, nulls), nulls != null);
     };
   }
 

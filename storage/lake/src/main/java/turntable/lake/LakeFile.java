@@ -1,0 +1,33 @@
+package turntable.lake;
+
+import java.util.List;
+import java.util.Map;
+import turntable.blob.ForeignStore;
+
+/**
+ * A data file of a snapshot.
+ *
+ * @param rows counting those that are deleted
+ * @param idBase the id of its first row
+ * @param facts by column id, for the columns of which anything is known
+ * @param deletes those that apply to it
+ */
+public record LakeFile(
+    ForeignStore.Entry entry,
+    long rows,
+    long idBase,
+    Map<Integer, List<Fact>> facts,
+    List<DeleteFile> deletes) {
+  public LakeFile {
+    facts = Map.copyOf(facts);
+    deletes = List.copyOf(deletes);
+  }
+
+  public String location() {
+    return entry.location();
+  }
+
+  public List<Fact> factsOf(int columnId) {
+    return facts.getOrDefault(columnId, List.of());
+  }
+}

@@ -1,0 +1,174 @@
+package turntable.lake.source;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import turntable.blob.ForeignStore;
+import turntable.blob.ForeignStore.Entry;
+import turntable.lake.Fact;
+import turntable.lake.FileErrors;
+import turntable.lake.LakeColumn;
+import turntable.lake.LakeFile;
+import turntable.lake.LakeSnapshot;
+import turntable.lake.StoredFile;
+import turntable.parquet.Bounds;
+import turntable.parquet.Field;
+import turntable.parquet.Holding;
+import turntable.parquet.Host;
+import turntable.parquet.ParquetFile;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * A folder of Parquet files, perhaps with Hive's partitions, described from its listing and the
+ * files' footers. Columns go by name. A path's value wins over a column of that name in the file,
+ * as it does in Hive, Spark and DuckDB. A file that was written again is a new file.
+ */
+public final class FolderSource {
+  /** What a footer says, with the facts by column name. */
+  private record Found(Entry entry, long rows, List<Field> fields, Map<String, List<Fact>> facts) {}
+
+  private final String folder;
+  private final ForeignStore store;
+  private final Host host;
+
+  public FolderSource(String location, ForeignStore store, Host host) {
+    folder = location.endsWith("/") ? location : location + "/";
+    this.store = store;
+    this.host = host;
+  }
+
+  public LakeSnapshot describe(LakeSnapshot previous) {
+    List<Found> files = find(previous);
+    if (files.isEmpty() && previous.columns().isEmpty()) {
+      throw new SqlException(SqlState.IO_ERROR, "\"" + folder + "\" holds no Parquet file");
+    }
+    List<Map<String, String>> partitions = partitionsOf(files);
+    Map<String, LakeColumn> columns = new HashMap<>();
+    List<LakeColumn> ordered = numbered(fieldsOf(previous, files, partitions));
+    ordered.forEach(column -> columns.put(column.name(), column));
+    Succession next = new Succession(previous, host);
+    for (int i = 0; i < files.size(); i++) {
+      Found file = files.get(i);
+      Map<Integer, List<Fact>> facts = new HashMap<>();
+      file.facts()
+          .forEach((name, known) -> facts.put(requireNonNull(columns.get(name)).id(), known));
+      partitions
+          .get(i)
+          .forEach((name, text) -> {
+            LakeColumn column = requireNonNull(columns.get(name));
+            Fact value =
+                FileErrors.naming(
+                    file.entry().location(),
+                    () -> new Fact.Constant(HivePaths.valueOf(text, column.type())));
+            facts.put(column.id(), List.of(value));
+          });
+      next.add(file.entry(), file.rows(), facts, List.of());
+    }
+    return next.finish(0, ordered);
+  }
+
+  private String pathOf(Entry file) {
+    return file.location().substring(folder.length());
+  }
+
+  private List<Found> find(LakeSnapshot previous) {
+    List<Entry> entries =
+        FileErrors.naming(
+            folder,
+            () ->
+                store.list(folder).stream()
+                    .filter(file -> HivePaths.isData(pathOf(file)) && file.size() > 0)
+                    .sorted(Comparator.comparing(Entry::location))
+                    .toList());
+    Map<Entry, LakeFile> known =
+        previous.files().stream().collect(toMap(LakeFile::entry, file -> file));
+    return Succession.askForEach(
+        entries,
+        entry -> {
+          LakeFile file = known.get(entry);
+          return file == null
+              ? FileErrors.naming(entry.location(), () -> readFooter(entry))
+              : recall(file, previous.columns());
+        },
+        host);
+  }
+
+  private static Found recall(LakeFile file, List<LakeColumn> columns) {
+    Map<String, List<Fact>> facts =
+        columns.stream()
+            .filter(column -> file.facts().containsKey(column.id()))
+            .collect(toMap(LakeColumn::name, column -> file.factsOf(column.id())));
+    return new Found(file.entry(), file.rows(), List.of(), facts);
+  }
+
+  private Found readFooter(Entry entry) {
+    Holding memory = new Holding(host);
+    try {
+      ParquetFile file = ParquetFile.open(new StoredFile(store, entry), memory);
+      List<Field> fields =
+          IntStream.range(0, file.columnNames().size()).mapToObj(file::field).toList();
+      Map<String, List<Fact>> facts = new HashMap<>();
+      for (Field field : fields) {
+        Bounds bounds = file.bounds(Shapes.settled(field));
+        if (bounds != null) {
+          facts.put(field.name(), List.of(new Fact.Within(bounds)));
+        }
+      }
+      return new Found(entry, file.rows(), fields, facts);
+    } finally {
+      memory.resize(0);
+    }
+  }
+
+  private List<Map<String, String>> partitionsOf(List<Found> files) {
+    List<Map<String, String>> partitions = new ArrayList<>();
+    for (Found file : files) {
+      String location = file.entry().location();
+      partitions.add(
+          FileErrors.naming(location, () -> HivePaths.partitionOf(pathOf(file.entry()))));
+      Set<String> expected = partitions.getFirst().keySet();
+      if (!partitions.getLast().keySet().equals(expected)) {
+        throw FileErrors.named(
+            location,
+            SqlException.unsupported(
+                "a path that is not partitioned by " + expected + ", as others are,"));
+      }
+    }
+    return partitions;
+  }
+
+  /** A folder cannot say that it has dropped a column, so every earlier one stays. */
+  private static List<Field> fieldsOf(
+      LakeSnapshot previous, List<Found> files, List<Map<String, String>> partitions) {
+    List<Field> fields = previous.columns().stream().map(LakeColumn::field).toList();
+    for (Found file : files) {
+      List<Field> before = fields;
+      fields =
+          FileErrors.naming(file.entry().location(), () -> Shapes.union(before, file.fields()));
+    }
+    List<Field> all = new ArrayList<>(fields.stream().map(Shapes::settled).toList());
+    for (String name : partitions.isEmpty() ? Set.<String>of() : partitions.getFirst().keySet()) {
+      if (all.stream().noneMatch(field -> field.name().equals(name))) {
+        List<String> texts =
+            partitions.stream().map(each -> requireNonNull(each.get(name))).distinct().toList();
+        all.add(Field.named(name, new Field.Scalar(HivePaths.typeOf(texts))));
+      }
+    }
+    return all;
+  }
+
+  /** Columns are only ever added at the end, so their places serve as ids. */
+  private static List<LakeColumn> numbered(List<Field> fields) {
+    return IntStream.range(0, fields.size())
+        .mapToObj(i -> new LakeColumn(i + 1, fields.get(i), false))
+        .toList();
+  }
+}

@@ -1,0 +1,119 @@
+package turntable.lake.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static turntable.lake.source.Scans.assertFails;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import turntable.blob.SharedFolder;
+import turntable.lake.LakeFile;
+import turntable.lake.LakeSnapshot;
+import turntable.parquet.Answers;
+import turntable.parquet.Budget;
+import turntable.sql.SqlState;
+
+/** Folders that PyArrow and DuckDB write. */
+final class FolderSourceTest {
+  @TempDir Path directory;
+
+  private LakeSnapshot describe(String folder, LakeSnapshot previous) {
+    return new FolderSource(
+            "file://" + directory.resolve(folder), new SharedFolder(directory), new Budget())
+        .describe(previous);
+  }
+
+  private Scans scans() {
+    return new Scans(new SharedFolder(directory));
+  }
+
+  private Path write(String path, String query) throws IOException, SQLException {
+    Path file = directory.resolve("t").resolve(path);
+    Files.createDirectories(file.getParent());
+    try (Connection duck = Answers.duckDb()) {
+      duck.createStatement().execute("COPY (" + query + ") TO '" + file + "' (FORMAT parquet)");
+    }
+    return file;
+  }
+
+  @Test
+  void partitionsComeFromPathsAndPrune() throws Exception {
+    Answers.python("write_folders.py", directory);
+    for (String folder : List.of("arrow", "duck", "repeated")) {
+      LakeSnapshot snapshot = describe(folder, LakeSnapshot.NONE);
+      assertThat(Scans.columnsOf(snapshot))
+          .containsExactly(
+              "id integer", "tags bigint[]", "day date", "shard bigint", "region text");
+      scans().assertAsInDuckDb(snapshot, "read_parquet('" + directory.resolve("answer") + "')");
+      assertThat(snapshot.files()).hasSize(36);
+      assertThat(Scans.filesWith(snapshot, "day", 0L)).isEqualTo(12);
+      assertThat(Scans.filesWith(snapshot, "region", "007")).isEqualTo(6);
+      assertThat(Scans.filesWith(snapshot, "id", 599L)).isOne();
+    }
+  }
+
+  @Test
+  void columnsGrowAndKnownFilesKeepTheirIds() throws Exception {
+    write("m=01/b", "SELECT 1::smallint AS id, {x: 1} AS s");
+    Path replaced = write("m=01/c", "SELECT 2 AS id");
+    write("_temporary/0/a", "SELECT 'unfinished' AS id");
+    Files.writeString(directory.resolve("t/m=01/.b.crc"), "a checksum");
+    Files.createFile(directory.resolve("t/_SUCCESS"));
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    assertThat(Scans.columnsOf(before)).containsExactly("id integer", "s jsonb", "m text");
+
+    Files.delete(replaced);
+    write("m=01/c", "SELECT 3::bigint AS id, {y: 'z'} AS s, 0.5 AS fee");
+    write("m=00/a", "SELECT 4 AS id");
+    assertFails(() -> scans().rows(before), SqlState.IO_ERROR, "m=01/c", "changed");
+    LakeSnapshot after = describe("t", before);
+    assertThat(Scans.columnsOf(after))
+        .containsExactly("id bigint", "s jsonb", "m text", "fee numeric(2,1)");
+    assertThat(after.files()).extracting(LakeFile::idBase).containsExactly(0L, 2L, 3L);
+    assertThat(scans().rows(after).stream().map(Answers::text))
+        .containsExactly(
+            "[1, {\"x\": 1, \"y\": null}, 01, null]",
+            "[4, null, 00, null]",
+            "[3, {\"x\": null, \"y\": \"z\"}, 01, 0.5]");
+    assertThat(Scans.filesWith(after, "id", 1L)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          k=2/b                 | SELECT 'x' AS id          | column "id"
+          k=2/b                 | SELECT [1] AS id          | column "id"
+          k=2/b                 | SELECT 1::variant AS v    | column "v"
+          other=2/b             | SELECT 1 AS id            | other=2/b
+          k=2/k=3/b             | SELECT 1 AS id            | two values
+          _delta_log/0.json     | SELECT 1 AS id            | Delta Lake
+          metadata/1.metadata.json | SELECT 1 AS id         | Iceberg
+          """)
+  void whatWouldBeMisreadIsRefusedByName(String path, String query, String words) throws Exception {
+    write("k=1/a", "SELECT 1 AS id");
+    write(path, query);
+    assertFails(() -> describe("t", LakeSnapshot.NONE), SqlState.FEATURE_NOT_SUPPORTED, words);
+  }
+
+  @Test
+  void aMissingFolderOrAStrayFileIsNamed() throws Exception {
+    assertFails(() -> describe("t", LakeSnapshot.NONE), SqlState.IO_ERROR, "/t/", "does not exist");
+    write("a", "SELECT 1 AS id");
+    Files.writeString(directory.resolve("t/notes.csv"), "id\n1\n2\n3\n4\n5\n6\n");
+    assertFails(
+        () -> describe("t", LakeSnapshot.NONE),
+        SqlState.DATA_CORRUPTED,
+        "notes.csv",
+        "not a Parquet file");
+  }
+}
