@@ -15,7 +15,7 @@ import turntable.net.Method.Nothing;
  */
 public record Versions(int oldest, int newest) {
   /** docs/formats/records.md says when to raise each. Builds before version 4 had only one. */
-  public static final Versions THIS_BUILD = new Versions(4, 7);
+  public static final Versions THIS_BUILD = new Versions(6, 7);
 
   static final Method<Nothing, Versions> ASK =
       Method.of("net.versions", Nothing.class, Versions.class);
@@ -43,6 +43,15 @@ public record Versions(int oldest, int newest) {
         .ifPresent(why -> {
           throw new IllegalStateException(why);
         });
+  }
+
+  /** Refuses a cluster whose version such a build no longer knows. */
+  public void requireReached(long version) {
+    if (version < oldest) {
+      throw new IllegalStateException(
+          "the cluster is at version %d, and this build needs %d; finalize the upgrade to the release before it first"
+              .formatted(version, oldest));
+    }
   }
 
   @Override

@@ -16,6 +16,9 @@ import picocli.CommandLine.Parameters;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.restart.Restart;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+import turntable.net.Versions;
 import turntable.proxy.wire.Door;
 
 @Command(
@@ -24,6 +27,8 @@ import turntable.proxy.wire.Door;
     description =
         "Replace this machine's nodes with ones from this build. No connection ends, and no statement fails.")
 final class RestartCommand implements Callable<Integer> {
+  private static final Duration CATALOG_WAIT = Duration.ofSeconds(30);
+
   @Mixin private DirectoryOption where = new DirectoryOption();
 
   @Parameters(
@@ -79,6 +84,8 @@ final class RestartCommand implements Callable<Integer> {
       List<NodeDescription> running = startThoseThatAreDown(cluster, nodes);
       Restart.Settings settings = new Restart.Settings(atOnce, Duration.ofSeconds(seconds), cut);
       cluster.withCatalog((transport, catalog) -> {
+        Transport.await(catalog.readPoint(new long[0], Deadline.after(CATALOG_WAIT)));
+        Versions.THIS_BUILD.requireReached(catalog.edition().newest().version());
         new Restart(cluster, transport, catalog, settings, System.out::println).replace(running);
         return running;
       });

@@ -97,12 +97,7 @@ public record Entrance(
         builds.stream()
             .map(build -> empty ? build.newest() : build.oldest())
             .reduce(Versions.THIS_BUILD.newest(), Math::min);
-    long version = Transport.await(catalog.raiseVersion(shared, deadline));
-    if (version < Versions.THIS_BUILD.oldest()) {
-      throw new IllegalStateException(
-          "the cluster is at version %d, and this build needs %d; finalize the upgrade to the release before it first"
-              .formatted(version, Versions.THIS_BUILD.oldest()));
-    }
+    Versions.THIS_BUILD.requireReached(Transport.await(catalog.raiseVersion(shared, deadline)));
   }
 
   /** Installs the cluster's rules in this process. A cluster without any gets this JDK's. */

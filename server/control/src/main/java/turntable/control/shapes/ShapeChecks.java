@@ -43,15 +43,7 @@ public final class ShapeChecks {
   }
 
   KnownShape checkBans(KnownShape shape) {
-    try {
-      return ask(ControlProtocol.CHECK_BANS, shape);
-    } catch (RpcException e) {
-      if (e.reason() != RpcException.Reason.NOT_SENT) {
-        throw e;
-      }
-      // A proxy of the last release does not know that question.
-      return check(shape);
-    }
+    return ask(ControlProtocol.CHECK_BANS, shape);
   }
 
   private KnownShape ask(Method<KnownShape, KnownShape> question, KnownShape shape) {

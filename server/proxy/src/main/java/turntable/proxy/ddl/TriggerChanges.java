@@ -20,9 +20,6 @@ import turntable.sql.syntax.TriggerChange;
 
 /** CREATE, ALTER, COMMENT ON and DROP TRIGGER, and the enabling and disabling of triggers. */
 final class TriggerChanges {
-  /** The first version of the cluster whose every node can read a relation that has triggers. */
-  private static final int SINCE = 5;
-
   private final Editor editor;
   private final StoredTriggers stored;
 
@@ -83,7 +80,6 @@ final class TriggerChanges {
   }
 
   private void create(TriggerChange.Create create) {
-    editor.workspace().requireVersion(SINCE, "a trigger");
     Item relation = ableToHaveTriggers(create.table());
     Trigger old =
         create.orReplace() ? StoredTriggers.find(relation, create.name()).orElse(null) : null;

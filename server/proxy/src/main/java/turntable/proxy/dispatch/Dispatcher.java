@@ -97,11 +97,6 @@ public interface Dispatcher extends Runner {
   /** In order, the ids of the tables that have any lock on the nodes that answer. */
   long[] lockedTables();
 
-  /** Whether the readers of every proxy lock a table's partitions besides the table. */
-  default boolean readersLockPartitions() {
-    return false;
-  }
-
   /** The table's retained versions, oldest first, without their changes. */
   List<TableLog.Version> history(long tableId);
 

@@ -357,11 +357,6 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
-  public boolean readersLockPartitions() {
-    return readers.allLockPartitions();
-  }
-
-  @Override
   public long[] lockedTables() {
     LongStream atWriters =
         Stream.of(Engine.values())

@@ -161,9 +161,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
    */
   public boolean takePartitions(
       Item table, List<Item> changed, Entries entries, Cancellation cancellation) {
-    if (!PartitionLocks.areOf(table)
-        || !isShared(table, entries)
-        || !cluster.dispatcher().readersLockPartitions()) {
+    if (!PartitionLocks.areOf(table) || !isShared(table, entries)) {
       return false;
     }
     List<Lockable> locks =

@@ -108,12 +108,9 @@ public final class TransactionModes {
     return isolationOf(isolation);
   }
 
-  private Transaction.Isolation isolationOf(String level) {
+  private static Transaction.Isolation isolationOf(String level) {
     return switch (level) {
-      case "serializable" -> {
-        transaction.requireVersion(5, "SERIALIZABLE");
-        yield Transaction.Isolation.SERIALIZABLE;
-      }
+      case "serializable" -> Transaction.Isolation.SERIALIZABLE;
       case "repeatable read" -> Transaction.Isolation.REPEATABLE_READ;
       default -> Transaction.Isolation.READ_COMMITTED;
     };

@@ -97,16 +97,6 @@ final class LoginTest {
   }
 
   @Test
-  void whatFollowsARefusedBeginDoesNotCommitByItself() throws SQLException {
-    version = 4;
-    Client payer = new Client(connect(start(null).sqlPort(), "admin", "secret"));
-    assertThat(payer.run("BEGIN ISOLATION LEVEL SERIALIZABLE")).isEqualTo("error 0A000");
-    assertThat(payer.run("CREATE ROLE paid")).isEqualTo("error 25P02");
-    assertThat(payer.must("ROLLBACK", "SELECT count(*) FROM pg_roles WHERE rolname = 'paid'"))
-        .isEqualTo("0");
-  }
-
-  @Test
   void notificationsWaitForTheUpgradeToBeFinalized() throws SQLException {
     version = 4;
     Client client = new Client(connect(start(null).sqlPort(), "admin", "secret"));

@@ -86,11 +86,8 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     for (PieceRun run : runs) {
       if (run.hasAnswers() && !run.requirements().isEmpty()) {
         all.addAll(run.arrival().piece().premises());
-        if (Serials.areConditionsKnown(services)) {
-          for (Piece.Table table : run.arrival().piece().tables()) {
-            all.add(
-                new EntryChange.RequireEpoch(table.id(), table.target().head().route().epoch()));
-          }
+        for (Piece.Table table : run.arrival().piece().tables()) {
+          all.add(new EntryChange.RequireEpoch(table.id(), table.target().head().route().epoch()));
         }
       }
     }

@@ -15,7 +15,6 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceState;
 import turntable.engine.run.AgainException;
-import turntable.engine.run.Services;
 import turntable.engineapi.Reply;
 import turntable.net.Transport;
 import turntable.sql.type.SequenceRef;
@@ -61,18 +60,12 @@ final class Serials {
   private boolean guessesFar;
   private boolean knownWrong;
 
-  private boolean mayLeaveToCommits;
+  private boolean mayLeaveToCommits = true;
   private boolean drawsAhead;
   private boolean hasAskedAgain;
 
   Serials(Workshop shop) {
-    this.mayLeaveToCommits = areConditionsKnown(shop.services());
     this.shop = shop;
-  }
-
-  /** Whether every catalog member knows {@link EntryChange.Draw} and its kin. */
-  static boolean areConditionsKnown(Services services) {
-    return services.catalog().version() >= 5;
   }
 
   SequenceRef.Drawn take(SequenceRef sequence, int count, KnownSequences.Lead lead) {
@@ -169,7 +162,6 @@ final class Serials {
     if (hasAskedAgain
         || drawsAhead
         || !hasGuessed()
-        || !areConditionsKnown(shop.services())
         || supplies.keySet().stream().anyMatch(shop.sequences()::isShared)) {
       return false;
     }

@@ -42,9 +42,6 @@ public final class Constraints {
   /** No stored schema can have this name. */
   static final String SCHEMA_OF_OLD_ROWS = "pg_before";
 
-  /** The cluster version from which older rows may break a NOT VALID check. */
-  private static final int BROKEN_CHECKS_SINCE = 6;
-
   private final Editor editor;
   private final Workspace workspace;
 
@@ -80,9 +77,6 @@ public final class Constraints {
         }
         workspace.lock(table);
         requireKept(check, table);
-        if (!check.valid()) {
-          requireKeptUntilFinalized(check, table);
-        }
         draft.save();
       }
     }
@@ -207,24 +201,6 @@ public final class Constraints {
         && workspace.anyRow(
             table, rowsWhere(table, "NOT " + editor.sql(check.expression().expression(), table)))) {
       throw violated(check, table);
-    }
-  }
-
-  /** The last release validates a check without testing any row. */
-  private void requireKeptUntilFinalized(Definition.Check check, Item table) {
-    try {
-      workspace.requireVersion(BROKEN_CHECKS_SINCE, "a NOT VALID check that some rows break");
-    } catch (SqlException tooEarly) {
-      if (tooEarly.state() != SqlState.FEATURE_NOT_SUPPORTED) {
-        throw tooEarly;
-      }
-      try {
-        requireKept(check.validated(), table);
-      } catch (SqlException failure) {
-        throw failure.state() == SqlState.CHECK_VIOLATION || failure.state().code().startsWith("22")
-            ? tooEarly
-            : failure;
-      }
     }
   }
 

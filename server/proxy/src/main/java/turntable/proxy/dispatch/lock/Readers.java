@@ -54,7 +54,7 @@ public final class Readers {
   public static final Method<Method.Nothing, long[]> RELATIONS =
       Method.of("proxy.relationsRead", Method.Nothing.class, long[].class);
 
-  /** A proxy of an earlier release does not serve it. */
+  /** Only proxies of release a4f7e0ac still ask it. */
   private static final Method<Method.Nothing, Boolean> LOCKS_PARTITIONS =
       Method.of("proxy.locksPartitions", Method.Nothing.class, Boolean.class);
 
@@ -111,20 +111,6 @@ public final class Readers {
                     .exceptionally(_ -> new long[0]))
             .toList();
     return answers.stream().map(Overdue::await).flatMapToLong(Arrays::stream);
-  }
-
-  /** False too if a proxy does not answer. */
-  public boolean allLockPartitions() {
-    List<CompletableFuture<Boolean>> answers =
-        proxies().stream()
-            .map(proxy ->
-                links
-                    .transport()
-                    .call(
-                        proxy, LOCKS_PARTITIONS, Method.NOTHING, Deadline.after(TimeLimits.SILENCE))
-                    .exceptionally(_ -> false))
-            .toList();
-    return answers.stream().allMatch(Overdue::await);
   }
 
   private Set<Address> proxies() {
