@@ -33,7 +33,7 @@ public final class EngineProtocol {
   public static final Method<Nothing, Nothing> DISCARDED =
       Method.of("engine.discarded", Nothing.class, Nothing.class).perLoop();
 
-  /** The newest that the node knows. One that knows only the first does not serve this. */
+  /** Only proxies of release a4f7e0ac ask it, and they know none after the second. */
   public static final Method<Nothing, Division> DIVISION =
       Method.of("engine.division", Nothing.class, Division.class);
 

@@ -12,7 +12,7 @@ public sealed interface StatementText {
   /**
    * For engine A, which binds it against {@code names}.
    *
-   * @param laterRules false if it was bound by a proxy of release fd38b102, or as one would
+   * @param laterRules true, without which an engine of release a4f7e0ac binds as fd38b102 did
    */
   record Postgres(
       Form form,

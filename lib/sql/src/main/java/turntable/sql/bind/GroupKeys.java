@@ -117,10 +117,7 @@ final class GroupKeys {
             .binding()
             .assignment(
                 value instanceof Expr.Reference(var column) ? column.name() : "key",
-                // Under the first rules, the check of a unique index leaves out its keys' COLLATE.
-                scope.binding().slots().namespace().hasFirstRules()
-                    ? value
-                    : Collations.comparedUnder(scope.binding().collations().of(value), value)));
+                Collations.comparedUnder(scope.binding().collations().of(value), value)));
     return computed.size() - 1;
   }
 

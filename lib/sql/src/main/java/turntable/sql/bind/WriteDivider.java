@@ -61,12 +61,6 @@ final class WriteDivider {
   }
 
   Here divide(Program.Write<Plan> write) {
-    if (division == Division.FIRST
-        && write.subqueryLock() != null
-        && (needProxy(write.changes()) || checksWithoutTriggers(write))) {
-      throw SqlException.unsupported(
-          "until engine A is upgraded, calling a stored or session function in this write with a locking subquery");
-    }
     return write.fires() == null ? forRoutines(write) : forTriggers(write);
   }
 
@@ -150,7 +144,7 @@ final class WriteDivider {
           "calling a stored or session function in DO UPDATE, in a statement with stored functions,");
     }
     boolean checks = needProxy(write.violations());
-    boolean byTurns = division != Division.FIRST && Pieces.drawsByTurns(write);
+    boolean byTurns = Pieces.drawsByTurns(write);
     boolean drawsLate = drawsLate(write);
     boolean computes =
         checks
@@ -163,7 +157,6 @@ final class WriteDivider {
 
     // A writer gives each lot a new snapshot, and has written a row before the proxy can check it.
     if (update != null
-        && division != Division.FIRST
         && (byTurns
             || RoutineCall.anyVolatileIn(write.violations())
             || reads(update, Source.Role.SAVED)
@@ -175,9 +168,7 @@ final class WriteDivider {
             || byTurns
             || drawsLate
             || reads(write.returning(), Source.Role.SAVED)
-            || (computes
-                && division != Division.FIRST
-                && reads(write.returning(), Source.Role.TABLE))
+            || (computes && reads(write.returning(), Source.Role.TABLE))
             || (computes && onConflict != null && onConflict.update() != null)
             || write.enclosed()
             || needProxy(write.returning());
@@ -276,9 +267,7 @@ final class WriteDivider {
   }
 
   private @Nullable KeyShift shiftOf(Program.Write<Plan> write) {
-    return division == Division.FIRST
-        ? null
-        : KeyShift.of(write, whole, query -> cutter.cut(query, Pieces.STORED));
+    return KeyShift.of(write, whole, query -> cutter.cut(query, Pieces.STORED));
   }
 
   private static Program<Plan> plain(
@@ -349,11 +338,7 @@ final class WriteDivider {
   }
 
   private boolean drawsLate(Program.Write<Plan> write) {
-    return switch (division) {
-      case FIRST -> false;
-      case SECOND, THIRD -> LateDraws.suit(write);
-      case IN_PROXY, THIRD_IN_PROXY -> write.subqueryLock() != null;
-    };
+    return division.isInProxy() ? write.subqueryLock() != null : LateDraws.suit(write);
   }
 
   /** For {@link LateDraws}. It returns each picked row as it was before any wait. */

@@ -557,7 +557,7 @@ final class WriteTarget {
             .filter(needed::contains)
             .map(each -> Trigger.Event.valueOf(each.name()))
             .toList();
-    if (!(binding.slots().namespace().hasFirstRules() ? locksUnderUpdateTrigger() : mayMoveRows())
+    if (!mayMoveRows()
         && Collections.disjoint(events, relation.triggered())
         && !binding.firesTriggers()) {
       return null;
@@ -566,11 +566,6 @@ final class WriteTarget {
     ViewRows partition = through == null ? null : through.partition();
     return new Program.Fires(
         (partition == null ? relation : partition.view()).id(), events, List.copyOf(setColumnIds));
-  }
-
-  /** No trigger fires for that, but the first rules divide the write as if one did. */
-  private boolean locksUnderUpdateTrigger() {
-    return binding.lockingSubquery() != null && relation.triggered().contains(Trigger.Event.UPDATE);
   }
 
   /** A row that goes to another partition fires the triggers of a delete and an insert. */

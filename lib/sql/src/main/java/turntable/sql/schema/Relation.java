@@ -22,14 +22,6 @@ public record Relation(
     this(id, schema, name, definition, oid, List.of());
   }
 
-  /** Whether an update fires a trigger only if it moves a row to another partition. */
-  public boolean firesOnlyAtMoves() {
-    return definition instanceof Definition.Table table
-        && table.isPartitioned()
-        && !triggered.isEmpty()
-        && !triggered.contains(Trigger.Event.UPDATE);
-  }
-
   public Relation triggeredBy(List<Trigger.Event> events) {
     return events.equals(triggered)
         ? this

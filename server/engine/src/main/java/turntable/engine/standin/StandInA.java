@@ -1,7 +1,6 @@
 package turntable.engine.standin;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import turntable.engine.run.Compiled;
@@ -11,6 +10,8 @@ import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.Division;
 import turntable.sql.bind.Pieces;
@@ -34,6 +35,10 @@ public record StandInA(Resources resources) implements QueryEngine {
   public Compiled compile(PlanHash hash, StatementText text) {
     if (!(text instanceof StatementText.Postgres postgres)) {
       throw new IllegalStateException("engine A was sent another dialect");
+    }
+    if (!postgres.laterRules()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "the proxy took engine A for one of an older release");
     }
     BoundStatement bound = SavedSources.split(bind(postgres));
     boolean differs = !PlanHash.of(bound).equals(hash);
@@ -71,16 +76,14 @@ public record StandInA(Resources resources) implements QueryEngine {
               null,
               null,
               text.laterRules());
-      return Pieces.of(bindAsWritten(whole), requireNonNullElse(division, Division.FIRST))
-          .sent()
-          .get(index);
+      return Pieces.of(bindAsWritten(whole), requireNonNull(division)).sent().get(index);
     }
     SessionValues session = SessionValues.of(bindAsWritten(text));
     return session.asParameters(text.parameters().size() - session.parameterCount());
   }
 
   private static BoundStatement bindAsWritten(StatementText.Postgres text) {
-    Namespace names = new GivenNames(text.names(), text.searchPath(), !text.laterRules());
+    Namespace names = new GivenNames(text.names(), text.searchPath());
     return switch (text.form()) {
       case StatementText.Plain(String sql) ->
           Binder.bind((Statement.Plannable) Parser.parseStatement(sql), names, text.parameters());

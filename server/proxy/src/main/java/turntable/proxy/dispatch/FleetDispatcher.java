@@ -43,7 +43,6 @@ import turntable.proxy.dispatch.fleet.Nodes;
 import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.fleet.Positions;
 import turntable.proxy.dispatch.fleet.RecentTargets;
-import turntable.proxy.dispatch.fleet.SharedDivision;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.lock.Lockable;
 import turntable.proxy.dispatch.lock.Readers;
@@ -93,7 +92,6 @@ public final class FleetDispatcher implements Dispatcher {
   private final SequenceAccess sequences;
   private final Readers readers;
   private final Courier courier;
-  private final SharedDivision division;
   private final KnownHeads known = new KnownHeads();
 
   public FleetDispatcher(
@@ -113,15 +111,11 @@ public final class FleetDispatcher implements Dispatcher {
     this.sequences = new SequenceAccess(links);
     this.readers = new Readers(links);
     this.courier = new Courier(links);
-    this.division = new SharedDivision(transport, catalog::fleet);
   }
 
   @Override
   public Division division() {
-    Division known = division.get();
-    return known == Division.SECOND && links.catalog().version() >= Division.THIRD_SINCE
-        ? Division.THIRD
-        : known;
+    return links.catalog().version() >= Division.THIRD_SINCE ? Division.THIRD : Division.SECOND;
   }
 
   @Override

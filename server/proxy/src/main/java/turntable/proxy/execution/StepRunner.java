@@ -27,7 +27,6 @@ import turntable.proxy.session.StatementHost;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.bind.Division;
 import turntable.sql.bind.LateRows;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.memory.WorkMemory;
@@ -187,12 +186,10 @@ public final class StepRunner {
     }
   }
 
-  /**
-   * False for a lock that the statement never gets to. The first division's nodes have no probes.
-   */
+  /** False for a lock that the statement never gets to. */
   private boolean isNeeded(CachedPlan.Step step, Runner before, AfterWrites.Queue queue) {
     CachedPlan probe = step.probe();
-    if (probe == null || host.services().dispatcher().division() == Division.FIRST) {
+    if (probe == null) {
       return true;
     }
     try (Result result = dispatch(probe, before, queue, List.of(true), Long.MAX_VALUE, null)) {

@@ -140,13 +140,8 @@ public final class TransactionState {
 
   /** For adding to it. No later statement then commits by itself. */
   public Outbox openOutbox() {
-    requireVersion(5, "LISTEN and NOTIFY");
     work();
     return outbox;
-  }
-
-  void requireVersion(int version, String feature) {
-    cluster.dispatcher().requireVersion(version, feature);
   }
 
   public char status() {

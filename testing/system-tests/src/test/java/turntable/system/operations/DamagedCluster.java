@@ -14,9 +14,14 @@ final class DamagedCluster {
   }
 
   static EmbeddedCluster restore(String archive, Path root) throws Exception {
+    return new EmbeddedCluster(unpack(archive, root));
+  }
+
+  /** Returns the directory of a cluster that has yet to start. */
+  static Path unpack(String archive, Path root) throws Exception {
     Archives.unpack(Path.of("src/test/stored/damaged", archive), root);
     ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
     new Backup(root.resolve("backup")).restoreAsNew(directory, Layouts.smallest(), "not a secret");
-    return new EmbeddedCluster(directory.root());
+    return directory.root();
   }
 }

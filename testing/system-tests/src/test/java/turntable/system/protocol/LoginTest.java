@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,11 +35,9 @@ import turntable.metadata.Verifier;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
-import turntable.net.Versions;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.settings.ProxySettings;
 import turntable.system.Shell;
-import turntable.system.transactions.Client;
 
 /** Who gets in, and how sessions end. A proxy needs no engine for any of it. */
 final class LoginTest {
@@ -49,14 +46,8 @@ final class LoginTest {
 
   private volatile Supplier<CompletableFuture<Void>> beforeCommit =
       () -> CompletableFuture.completedFuture(null);
-  private volatile int version = Versions.THIS_BUILD.newest();
   private final LocalCatalog catalog =
       new LocalCatalog() {
-        @Override
-        public int version() {
-          return version;
-        }
-
         @Override
         public CompletableFuture<Outcome> commit(
             Commit commit, List<LockTrace> locks, Deadline deadline) {
@@ -94,14 +85,6 @@ final class LoginTest {
     run(ann, "ALTER ROLE ann PASSWORD 'changed'");
     assertThat(refusal(() -> connect(port, "ann", "pässword"))).isEqualTo("28P01");
     assertThat(run(connect(port, "ann", "changed"), "SHOW is_superuser")).isEqualTo("off");
-  }
-
-  @Test
-  void notificationsWaitForTheUpgradeToBeFinalized() throws SQLException {
-    version = 4;
-    Client client = new Client(connect(start(null).sqlPort(), "admin", "secret"));
-    assertThat(Stream.of("LISTEN a", "NOTIFY a", "UNLISTEN *").map(client::run))
-        .containsExactly("error 0A000", "error 0A000", "0 rows");
   }
 
   @Test

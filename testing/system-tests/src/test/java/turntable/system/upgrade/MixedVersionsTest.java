@@ -62,6 +62,7 @@ class MixedVersionsTest {
       work(old, "proxy-1", "proxy-2");
       old.stop("controller-1");
       assertRefused(afterNext.run("node", "start", "controller-1"), "finalize the upgrade");
+      assertRefused(afterNext.run("restart", "catalog-1"), "finalize the upgrade");
 
       finalizeBehindTheBackOf("proxy-1", next);
       old.stop("catalog-3");

@@ -29,7 +29,6 @@ import turntable.sql.plan.SavedSources;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.Relation;
-import turntable.sql.schema.Trigger;
 
 /**
  * A bound query or write, ready to be sent to either engine. Cache it and share it between
@@ -52,7 +51,6 @@ public final class Statement {
   private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
-  private @Nullable List<Relation> names;
   private boolean firstRules;
   private volatile @Nullable PlanHash planHash;
   private volatile @Nullable Slots slots;
@@ -147,7 +145,6 @@ public final class Statement {
   public Statement piece(Division division, int index, BoundStatement part) {
     Statement statement = new Statement(form, text, searchPath, part);
     statement.piece = new StatementText.Piece(bound.parameters().size(), index, division);
-    statement.names = division == Division.FIRST ? namesForAnyRules(part) : part.dependencies();
     statement.firstRules = firstRules;
     statement.partitions = partitions;
     return statement;
@@ -299,33 +296,11 @@ public final class Statement {
     return shipped;
   }
 
-  /** With these an engine of release fd38b102, too, finds triggers just if the proxy has. */
-  private List<Relation> namesForAnyRules(BoundStatement part) {
-    if (!(bound.program() instanceof Program.Write<?> write)) {
-      return part.dependencies();
-    }
-    long target = bound.relations().get(write.target()).id();
-    return part.dependencies().stream()
-        .map(each -> each.id() == target ? each.triggeredBy(eventsToShow(each, write)) : each)
-        .toList();
-  }
-
-  /** That engine takes a subquery's lock for an update, and a row's move for nothing more. */
-  private static List<Trigger.Event> eventsToShow(Relation target, Program.Write<?> write) {
-    List<Trigger.Event> events = target.triggered();
-    if (write.fires() == null && write.subqueryLock() != null) {
-      return events.stream().filter(each -> each != Trigger.Event.UPDATE).toList();
-    }
-    return write.fires() != null && target.firesOnlyAtMoves()
-        ? Stream.concat(events.stream(), Stream.of(Trigger.Event.UPDATE)).toList()
-        : events;
-  }
-
   StatementText postgresText() {
     return new StatementText.Postgres(
         form,
         searchPath,
-        names != null ? names : namesForAnyRules(bound),
+        bound.dependencies(),
         bound.parameters(),
         piece,
         PlanOutline.of(shipped),

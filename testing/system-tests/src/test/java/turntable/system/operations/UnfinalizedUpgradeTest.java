@@ -1,0 +1,83 @@
+package turntable.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.cli.cluster.LocalCluster;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
+import turntable.net.Versions;
+import turntable.system.EmbeddedCluster;
+import turntable.system.ToleratesPauses;
+import turntable.system.transactions.Client;
+
+/** A cluster of fd38b102 rises to the version of a4f7e0ac, whose nodes may then still join it. */
+@ToleratesPauses
+class UnfinalizedUpgradeTest {
+  private static final Pattern DIVISION = Pattern.compile("division=(\\w+)");
+
+  /** Notes the divisions that a node is sent. */
+  private record Noting(Transport network, Set<String> divisions) implements Transport {
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        Address to, Method<Q, R> method, Q request, Deadline deadline) {
+      return network.call(to, method, request, deadline);
+    }
+
+    @Override
+    public <Q> void send(Address to, Method<Q, ?> method, Q request) {
+      network.send(to, method, request);
+    }
+
+    @Override
+    public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      network.serve(
+          method,
+          request -> {
+            DIVISION
+                .matcher(request.toString())
+                .results()
+                .forEach(it -> divisions.add(it.group(1)));
+            return handler.apply(request);
+          });
+    }
+  }
+
+  @Test
+  void enginesGetTheNewDivisionOnlyOnceTheUpgradeIsFinalized(@TempDir Path root) throws Exception {
+    Set<String> sent = ConcurrentHashMap.newKeySet();
+    try (EmbeddedCluster cluster =
+            new EmbeddedCluster(
+                DamagedCluster.unpack("outputs.zip", root),
+                (name, network) ->
+                    name.equals("engine-a-1") ? new Noting(network, sent) : network);
+        Client client = new Client(cluster.connect())) {
+      client.must(
+          "CREATE TABLE t AS SELECT 0 AS v",
+          "ALTER TABLE t ADD CHECK (v > 0) NOT VALID",
+          "CREATE FUNCTION passes(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END'");
+      String query = "SELECT count(*) FROM t a JOIN t b USING (v) WHERE passes(a.v)";
+      assertThat(client.must(query)).isEqualTo("1");
+      assertThat(sent).containsExactly("SECOND");
+
+      new LocalCluster(cluster.directory())
+          .withCatalog((_, catalog) ->
+              catalog
+                  .raiseVersion(Versions.THIS_BUILD.newest(), Deadline.after(Duration.ofMinutes(1)))
+                  .join());
+      sent.clear();
+      assertThat(client.must(query)).isEqualTo("1");
+      assertThat(sent).containsExactly("THIRD");
+    }
+  }
+}
