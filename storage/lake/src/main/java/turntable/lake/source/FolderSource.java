@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import turntable.blob.ForeignStore;
 import turntable.blob.ForeignStore.Entry;
@@ -54,7 +55,7 @@ public final class FolderSource {
     Map<String, LakeColumn> columns = new HashMap<>();
     List<LakeColumn> ordered = numbered(fieldsOf(previous, files, partitions));
     ordered.forEach(column -> columns.put(column.name(), column));
-    Succession next = new Succession(previous, host);
+    Succession next = new Succession(previous);
     for (int i = 0; i < files.size(); i++) {
       Found file = files.get(i);
       Map<Integer, List<Fact>> facts = new HashMap<>();
@@ -90,13 +91,17 @@ public final class FolderSource {
                     .toList());
     Map<Entry, LakeFile> known =
         previous.files().stream().collect(toMap(LakeFile::entry, file -> file));
+    Map<List<Field>, List<Field>> schemas = new ConcurrentHashMap<>();
     return Succession.askForEach(
         entries,
         entry -> {
           LakeFile file = known.get(entry);
-          return file == null
-              ? FileErrors.naming(entry.location(), () -> readFooter(entry))
-              : recall(file, previous.columns());
+          Found found =
+              file == null
+                  ? FileErrors.naming(entry.location(), () -> readFooter(entry, schemas))
+                  : recall(file, previous.columns());
+          host.reserve(Succession.bytesOf(found.facts().size(), 0));
+          return found;
         },
         host);
   }
@@ -109,7 +114,8 @@ public final class FolderSource {
     return new Found(file.entry(), file.rows(), List.of(), facts);
   }
 
-  private Found readFooter(Entry entry) {
+  /** Files with one schema share one list of {@code schemas}. */
+  private Found readFooter(Entry entry, Map<List<Field>, List<Field>> schemas) {
     Holding memory = new Holding(host);
     try {
       ParquetFile file = ParquetFile.open(new StoredFile(store, entry), memory);
@@ -122,7 +128,7 @@ public final class FolderSource {
           facts.put(field.name(), List.of(new Fact.Within(bounds)));
         }
       }
-      return new Found(entry, file.rows(), fields, facts);
+      return new Found(entry, file.rows(), schemas.computeIfAbsent(fields, same -> same), facts);
     } finally {
       memory.resize(0);
     }

@@ -50,7 +50,7 @@ final class IcebergFacts {
     }
     types.forEach((id, type) -> found.add(id, () -> found.ofStatistics(id, type)));
     found.facts.replaceAll((_, list) -> List.copyOf(list));
-    return found.facts;
+    return Map.copyOf(found.facts);
   }
 
   private void addPartition(PartitionField part, Type type, @Nullable Object value) {

@@ -2,33 +2,22 @@ package turntable.lake.source;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.ContentFile;
-import org.apache.iceberg.FileContent;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.TableScan;
-import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
@@ -42,6 +31,7 @@ import turntable.lake.FileErrors;
 import turntable.lake.LakeColumn;
 import turntable.lake.LakeFile;
 import turntable.lake.LakeSnapshot;
+import turntable.lake.source.IcebergPlan.Listed;
 import turntable.parquet.Field;
 import turntable.parquet.Host;
 import turntable.sql.SqlException;
@@ -53,9 +43,6 @@ import turntable.sql.SqlState;
  */
 public final class IcebergSource {
   private static final int NEWEST_FORMAT = 2;
-
-  /** Each holds one whole manifest. */
-  private static final int MANIFESTS_AT_ONCE = 8;
 
   private final ForeignStore store;
   private final Host host;
@@ -138,29 +125,22 @@ public final class IcebergSource {
         schema.columns().stream()
             .map(column -> new LakeColumn(column.fieldId(), fields.of(column), column.isRequired()))
             .toList();
-    List<FileScanTask> tasks = snapshot == null ? List.of() : plan(snapshot);
-    Map<String, Entry> entries = entriesOf(tasks, previous);
-    Map<String, DeleteFile> deletes = new HashMap<>();
-    Map<Integer, Type> types = scalarTypes(schema);
-    Succession next = new Succession(previous, host);
-    for (FileScanTask task : tasks) {
-      List<DeleteFile> applying = new ArrayList<>();
-      for (ContentFile<?> file : task.deletes()) {
-        applying.add(
-            deletes.computeIfAbsent(
-                file.location(),
-                name ->
-                    new DeleteFile(
-                        requireNonNull(entries.get(name)),
-                        file.recordCount(),
-                        keyOf(file, schema))));
-      }
+    List<IcebergPlan.Data> files =
+        snapshot == null
+            ? List.of()
+            : new IcebergPlan(scalarTypes(schema), host).read(table, snapshot);
+    Map<String, Entry> entries = entriesOf(files, previous);
+    Function<Listed, Entry> entryOf = file -> requireNonNull(entries.get(file.location()));
+    Map<Listed, DeleteFile> deletes = new HashMap<>();
+    Function<Listed, DeleteFile> described =
+        file -> new DeleteFile(entryOf.apply(file), file.rows(), keyOf(file, schema));
+    Succession next = new Succession(previous);
+    for (IcebergPlan.Data data : files) {
       next.add(
-          requireNonNull(entries.get(task.file().location())),
-          task.file().recordCount(),
-          FileErrors.naming(
-              task.file().location(), () -> IcebergFacts.of(task.file(), task.spec(), types)),
-          applying);
+          entryOf.apply(data.file()),
+          data.file().rows(),
+          data.facts(),
+          data.deletes().stream().map(file -> deletes.computeIfAbsent(file, described)).toList());
     }
     return next.finish(snapshot == null ? 0 : snapshot.snapshotId(), columns);
   }
@@ -184,68 +164,34 @@ public final class IcebergSource {
             .sorted(Comparator.comparingInt(Schema::schemaId).reversed()));
   }
 
-  /** In the order of their partitions, so that a partition's rows get neighbouring ids. */
-  private List<FileScanTask> plan(Snapshot snapshot) {
-    TableScan scan = table.newScan().useSnapshot(snapshot.snapshotId()).includeColumnStats();
-    List<Map.Entry<String, FileScanTask>> tasks = new ArrayList<>();
-    try (ExecutorService threads =
-            Executors.newFixedThreadPool(MANIFESTS_AT_ONCE, Thread.ofVirtual().factory());
-        CloseableIterable<FileScanTask> planned = scan.planWith(threads).planFiles()) {
-      for (FileScanTask task : planned) {
-        host.checkCancelled();
-        tasks.add(
-            Map.entry(
-                task.spec().partitionToPath(task.partition()) + task.file().location(), task));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    String expected =
-        snapshot.summary() == null
-            ? null
-            : snapshot.summary().get(SnapshotSummary.TOTAL_DATA_FILES_PROP);
-    if (snapshot.allManifests(table.io()).isEmpty() && expected != null && !expected.equals("0")) {
-      throw FileErrors.named(
-          snapshot.manifestListLocation(),
-          new SqlException(SqlState.DATA_CORRUPTED, "it is empty, and its snapshot has files"));
-    }
-    return tasks.stream().sorted(Map.Entry.comparingByKey()).map(Map.Entry::getValue).toList();
-  }
-
   /** Iceberg never writes a file twice, so a known one must stay as it was first seen. */
-  private Map<String, Entry> entriesOf(List<FileScanTask> tasks, LakeSnapshot previous) {
+  private Map<String, Entry> entriesOf(List<IcebergPlan.Data> files, LakeSnapshot previous) {
     Map<String, Entry> entries = new HashMap<>();
     for (LakeFile file : previous.files()) {
       entries.put(file.location(), file.entry());
       file.deletes().forEach(each -> entries.put(each.entry().location(), each.entry()));
     }
-    Map<String, ContentFile<?>> unknown = new HashMap<>();
-    tasks.stream()
-        .<ContentFile<?>>flatMap(
-            task -> Stream.concat(Stream.of(task.file()), task.deletes().stream()))
-        .filter(file -> !entries.containsKey(file.location()))
-        .forEach(file -> unknown.put(file.location(), file));
-    Succession.askForEach(List.copyOf(unknown.values()), this::stat, host)
+    List<Listed> unknown =
+        files.stream()
+            .flatMap(data -> Stream.concat(Stream.of(data.file()), data.deletes().stream()))
+            .filter(file -> !entries.containsKey(file.location()))
+            .distinct()
+            .toList();
+    Succession.askForEach(unknown, this::stat, host)
         .forEach(entry -> entries.put(entry.location(), entry));
     return entries;
   }
 
-  private Entry stat(ContentFile<?> file) {
+  private Entry stat(Listed file) {
     return FileErrors.naming(
-        file.location(),
-        () -> {
-          if (file.format() != FileFormat.PARQUET) {
-            throw SqlException.unsupported("a file in the format " + file.format());
-          }
-          return MetadataFiles.requireSize(store.stat(file.location()), file.fileSizeInBytes());
-        });
+        file.location(), () -> MetadataFiles.requireSize(store.stat(file.location()), file.size()));
   }
 
-  private List<Field> keyOf(ContentFile<?> file, Schema schema) {
-    if (file.content() == FileContent.POSITION_DELETES) {
+  private List<Field> keyOf(Listed file, Schema schema) {
+    Set<Integer> ids = file.keyIds();
+    if (ids == null) {
       return List.of();
     }
-    Set<Integer> ids = Set.copyOf(file.equalityFieldIds());
     return schemasBackFrom(schema)
         .filter(each -> !ids.isEmpty() && ids.stream().allMatch(id -> each.findField(id) != null))
         .findFirst()

@@ -25,7 +25,7 @@ final class Succession {
   private static final int REQUESTS_AT_ONCE = 64;
 
   /** About what a file's description takes, and each column's facts in it. */
-  private static final int FILE_BYTES = 400;
+  private static final int FILE_BYTES = 600;
 
   private static final int FACT_BYTES = 120;
 
@@ -33,16 +33,19 @@ final class Succession {
   private final Map<Entry, Queue<LakeFile>> unclaimed = new HashMap<>();
 
   private final List<LakeFile> files = new ArrayList<>();
-  private final Host host;
   private long nextRowId;
 
-  Succession(LakeSnapshot previous, Host host) {
-    this.host = host;
+  Succession(LakeSnapshot previous) {
     nextRowId = previous.nextRowId();
     previous
         .files()
         .forEach(
             file -> unclaimed.computeIfAbsent(file.entry(), _ -> new ArrayDeque<>(1)).add(file));
+  }
+
+  /** What to reserve for a file, as soon as it is found. */
+  static long bytesOf(int facts, int deletes) {
+    return FILE_BYTES + (long) FACT_BYTES * facts + (long) Long.BYTES * deletes;
   }
 
   /** Makes a request for each item, many at a time, and keeps their order. */
@@ -60,8 +63,6 @@ final class Succession {
           "the file \"%s\" is said to have %d rows, and the limit is %d"
               .formatted(entry.location(), rows, Integer.MAX_VALUE));
     }
-    host.reserve(
-        FILE_BYTES + (long) FACT_BYTES * facts.size() + (long) Long.BYTES * deletes.size());
     Queue<LakeFile> same = unclaimed.get(entry);
     LakeFile known = same == null ? null : same.poll();
     if (known != null && known.rows() == rows) {

@@ -259,6 +259,19 @@ final class IcebergSourceTest {
   }
 
   @Test
+  void aDescriptionTakesItsMemoryAndCanBeCancelled() throws Exception {
+    try (JavaTable java = tableOfIds(1)) {
+      Budget budget = new Budget();
+      IcebergSource source =
+          IcebergSource.ofFile(java.location(), new SharedFolder(directory), budget);
+      budget.reserved = Long.MAX_VALUE / 2;
+      assertFails(() -> source.describe(LakeSnapshot.NONE), SqlState.OUT_OF_MEMORY, "no memory");
+      budget.cancelled = true;
+      assertFails(() -> source.describe(LakeSnapshot.NONE), SqlState.QUERY_CANCELED, "cancelled");
+    }
+  }
+
+  @Test
   void whatCannotBeReadExactlyIsRefusedByName() throws Exception {
     SqlState refused = SqlState.FEATURE_NOT_SUPPORTED;
     try (JavaTable java = tableOfIds(2)) {

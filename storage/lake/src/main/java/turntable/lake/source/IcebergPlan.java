@@ -1,0 +1,112 @@
+package turntable.lake.source;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Type;
+import org.jspecify.annotations.Nullable;
+import turntable.lake.Fact;
+import turntable.lake.FileErrors;
+import turntable.parquet.Host;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * The files of one snapshot, as its manifests give them. The library's entries take several times
+ * the room of these, so each is converted and counted as it comes.
+ */
+final class IcebergPlan {
+  /** Each holds one whole manifest. */
+  private static final int MANIFESTS_AT_ONCE = 8;
+
+  /** {@code keyIds} are null unless it is a file of equality deletes. */
+  record Listed(String location, long size, long rows, @Nullable Set<Integer> keyIds) {}
+
+  record Data(
+      Listed file, String partition, Map<Integer, List<Fact>> facts, List<Listed> deletes) {}
+
+  private final Map<Integer, Type> types;
+  private final Host host;
+  private final Map<Integer, PartitionSpec> specs = new HashMap<>();
+  private final Map<String, Listed> deletes = new HashMap<>();
+
+  /** {@code types} are those of the columns that are not nested, by id. */
+  IcebergPlan(Map<Integer, Type> types, Host host) {
+    this.types = types;
+    this.host = host;
+  }
+
+  /** In the order of their partitions, so that a partition's rows get neighbouring ids. */
+  List<Data> read(Table table, Snapshot snapshot) {
+    requireManifests(table, snapshot);
+    TableScan scan = table.newScan().useSnapshot(snapshot.snapshotId()).includeColumnStats();
+    List<Data> files = new ArrayList<>();
+    try (ExecutorService threads =
+            Executors.newFixedThreadPool(MANIFESTS_AT_ONCE, Thread.ofVirtual().factory());
+        CloseableIterable<FileScanTask> tasks = scan.planWith(threads).planFiles()) {
+      for (FileScanTask task : tasks) {
+        host.checkCancelled();
+        Data file = dataOf(task);
+        host.reserve(Succession.bytesOf(file.facts().size(), file.deletes().size()));
+        files.add(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    files.sort(Comparator.comparing(Data::partition).thenComparing(data -> data.file().location()));
+    return files;
+  }
+
+  /** A list that was cut just after its header is a sound Avro file. */
+  private static void requireManifests(Table table, Snapshot snapshot) {
+    Map<String, String> summary = snapshot.summary() == null ? Map.of() : snapshot.summary();
+    if (snapshot.allManifests(table.io()).isEmpty()
+        && !summary.getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0").equals("0")) {
+      throw FileErrors.named(
+          snapshot.manifestListLocation(),
+          new SqlException(SqlState.DATA_CORRUPTED, "it is empty, and its snapshot has files"));
+    }
+  }
+
+  private Data dataOf(FileScanTask task) {
+    // A task parses its spec and the whole schema anew.
+    PartitionSpec spec = specs.computeIfAbsent(task.file().specId(), _ -> task.spec());
+    return new Data(
+        listed(task.file()),
+        spec.partitionToPath(task.file().partition()),
+        FileErrors.naming(task.file().location(), () -> IcebergFacts.of(task.file(), spec, types)),
+        task.deletes().stream()
+            .map(file -> deletes.computeIfAbsent(file.location(), _ -> listed(file)))
+            .toList());
+  }
+
+  private static Listed listed(ContentFile<?> file) {
+    if (file.format() != FileFormat.PARQUET) {
+      throw FileErrors.named(
+          file.location(), SqlException.unsupported("a file in the format " + file.format()));
+    }
+    boolean byValue = file.content() == FileContent.EQUALITY_DELETES;
+    return new Listed(
+        file.location(),
+        file.fileSizeInBytes(),
+        file.recordCount(),
+        byValue ? Set.copyOf(file.equalityFieldIds()) : null);
+  }
+}
