@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -164,10 +163,10 @@ public final class JoinedDraws {
     private final Set<Column> links = new HashSet<>();
 
     /** The inputs that take all their terms. */
-    private final Map<Plan, List<Expr>> moved = new IdentityHashMap<>();
+    private final IdentityHashMap<Plan, List<Expr>> moved = new IdentityHashMap<>();
 
     /** The inputs whose terms stay, each with the column that tells its rows apart. */
-    private final Map<Plan, Column> numbers = new IdentityHashMap<>();
+    private final IdentityHashMap<Plan, Column> numbers = new IdentityHashMap<>();
 
     Placing(JoinTree tree, boolean mayStop) {
       this.tree = tree;

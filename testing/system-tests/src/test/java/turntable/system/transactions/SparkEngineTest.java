@@ -220,7 +220,7 @@ class SparkEngineTest {
   }
 
   @Test
-  void aRandomSampleOfOneTableKeepsAllThePairsOfItsRows() {
+  void sparkReadsASampleOfOneTableWithAllItsPairs() {
     one.must(
         "CREATE TABLE sampled AS SELECT g AS id, g % 2 AS v, 0.5::float8 AS share FROM generate_series(1, 100) g",
         "ALTER TABLE sampled SET ENGINE b");
