@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,7 +71,6 @@ final class KeyEnforcer implements AfterWrites.Queue {
   private final Executor executor;
 
   private final EventQueue events;
-  private final AtomicInteger rowsInTurn = new AtomicInteger();
 
   /** Some keys of one side of a foreign key. */
   private record Keys(KeyChange change, List<SqlType> types, List<List<@Nullable Object>> values) {
@@ -151,7 +149,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
         checkAmongTriggers(key, change);
         continue;
       }
-      new KeyOrder(transaction.entries(), events, this::anyChildren, this::act, rowsInTurn)
+      new KeyOrder(transaction.entries(), this::anyChildren, this::act)
           .actOn(withSiblings(key, change));
     }
   }

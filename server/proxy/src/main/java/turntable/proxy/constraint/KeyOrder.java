@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -17,7 +16,6 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.transaction.KeyChange;
-import turntable.proxy.trigger.EventQueue;
 import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.schema.Trigger;
 
@@ -25,37 +23,14 @@ import turntable.sql.schema.Trigger;
  * PostgreSQL goes through a parent's rows, and for each through its keys. Taking a key at a time
  * has the same outcome, unless two keys treat one table's rows in different ways, or fire triggers.
  * The parent's rows are then halved until they no longer do.
- *
- * @param rowsInTurn how many parents the statement has taken singly for the sake of triggers
  */
-record KeyOrder(
-    Entries entries,
-    EventQueue events,
-    Predicate<KeyChange> hasChildren,
-    Consumer<KeyChange> act,
-    AtomicInteger rowsInTurn) {
+record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyChange> act) {
   /** For so many, looking for children first would cost more than it can save. */
   private static final int FEW_ROWS = 16;
 
-  /**
-   * Each parent costs a statement, so more would take minutes. Only their AFTER triggers are then
-   * put in turn.
-   */
-  private static final int MOST_ROWS_IN_TURN = 1_000;
-
   /** The changes are those of one write, as a parent. */
   void actOn(List<KeyChange> changes) {
-    int rows =
-        changes.stream()
-            .filter(this::mayFire)
-            .mapToInt(change -> change.rows().size())
-            .max()
-            .orElse(0);
-    if (rows < 2 || rowsInTurn.addAndGet(rows) <= MOST_ROWS_IN_TURN) {
-      actOn(changes, rows > 1);
-    } else {
-      events.sortAddedBy(() -> actOn(changes, false), new ParentTurns(entries, changes)::of);
-    }
+    actOn(changes, changes.stream().anyMatch(this::mayFire));
   }
 
   private void actOn(List<KeyChange> changes, boolean fires) {

@@ -8,10 +8,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.QueryView;
@@ -135,25 +133,6 @@ public final class EventQueue {
     }
     inTurn.addAll(rest.get());
     inTurn.reversed().forEach(queue::addFirst);
-  }
-
-  /**
-   * Runs some writes, and sorts the triggers that they leave. Not so if they leave changes to
-   * foreign keys too, which the triggers of their rows must not pass.
-   */
-  public void sortAddedBy(Runnable writes, ToIntFunction<TriggerEvent> turn) {
-    placeKeys();
-    int earlier = queue.size();
-    writes.run();
-    if (lastKeys.isEmpty()
-        && queue.stream().skip(earlier).allMatch(TriggerEvent.class::isInstance)) {
-      Map<Integer, Deque<TriggerEvent>> byTurn = new TreeMap<>();
-      while (queue.size() > earlier) {
-        TriggerEvent event = (TriggerEvent) queue.removeLast();
-        byTurn.computeIfAbsent(turn.applyAsInt(event), _ -> new ArrayDeque<>(1)).addFirst(event);
-      }
-      byTurn.values().forEach(queue::addAll);
-    }
   }
 
   private void placeKeys() {
