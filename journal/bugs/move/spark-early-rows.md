@@ -12,7 +12,7 @@ Found by a model tester of the move.
 
 A read on a Spark cluster gives those rows too. The batch node sends them before its error, and the engine node passes on both.
 
-**Open,** as `drawn-rows-before-error`. A query that has drawn gives no rows before its error, since the check must not draw again.
-Giving the check Spark's own values in turn was tried, and failed: the kernel draws for a whole batch and then loses that batch to the error. Engine A gave no rows for the same function either, and drew one value too many.
+**Draws.** A query that had drawn gave no rows before its error, on either engine. A first try gave the check Spark's own values in turn, and failed, since the kernel lost a whole batch of draws to the error.
+The kernel now replays such a batch, the stand-in takes Spark's values row by row, and those that are left are [given back](../../decisions/giving-values-back.md).
 
 **Test.** `storedCodeGetsTheRowsFromBeforeABadOne` in `SparkEngineTest` and `SparkClusterTest`, `SparkEngineTest.singleBytesCompareAsOnEngineA`, `PackerTest`.

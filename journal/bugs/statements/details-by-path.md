@@ -1,4 +1,4 @@
-# Small differences that only some paths have (in part open)
+# Small differences that only some paths have
 
 Found by the replay of the cases.
 
@@ -8,15 +8,15 @@ A [deferred `SET DEFAULT`](deferred-set-default.md) takes any number of parents.
 
 An upsert with a stable function in a check, and a subquery in `DO UPDATE`, had come to go row by row: 4,000 rows took 4 to 8 s, for 0.25 s on fd38b102. Its replays ran out of time. It goes in lots again.
 
-**Open.** These remain.
+| Difference | Cause | Fix |
+| --- | --- | --- |
+| `pg_relation_size` was zero for an uncommitted table | It read the committed head | It adds the rows that the transaction has inserted, and starts from none after a `TRUNCATE` |
+| An access list was sent in binary, where PostgreSQL fails | It is a `text[]` here | Clients are told `aclitem[]`, and get `42883` for its binary form (`AccessLists`). A type of its own would have reached stored views and dumps. |
+| A `MERGE` with a trigger kept a weaker lock on a row that it no longer deleted | One piece locks the rows of all its branches | The request names the rows to lock `FOR UPDATE` |
+| With a trigger, an unread column of a sorted subquery did not fail | Only a writer saved the subquery, and so computed the column by chance | Most forms differed without a trigger too. The binder now gives such a column a reader (`UnreadColumns`). |
 
-| Difference | Cause |
-| --- | --- |
-| `pg_relation_size` is zero for an uncommitted table | It reads the committed head |
-| An access list is sent in binary, where PostgreSQL fails | It is a `text[]` here |
-| A `MERGE` with a trigger keeps a weaker lock on a row that it no longer deletes | One piece locks the rows of all its branches |
-| With a trigger, an unread column of a sorted subquery does not fail | The subquery is not saved, so the planner drops the column |
+`CallingWrite` stays beside `TriggeredWrite`. They send different pieces, which engines of a4f7e0ac must still agree on, and none of these differences lay between the two. They now share one driver (`ChangeSink`).
 
-**Cost.** None.
+**Cost.** An unread column that can fail is computed, as in PostgreSQL.
 
-**Test.** `cases/other-paths.txt`, with the open case. `replays-left-out.txt` names the replay of each.
+**Test.** `cases/other-paths.txt`, and the replays of the cases that showed them.

@@ -19,18 +19,19 @@ A window over input that draws row by row gives each row once the rows so far se
 And a `RETURNING` value that the `INSERT` did not read was not computed, so its error was lost. Draws are now moved only if the statement has no `currval` or `lastval`, and that `RETURNING` cannot fail.
 The refusal had also missed joins, and now follows the rows through joins, later writes and `RETURNING` (`RowsInStep`).
 
-**No bug.** In other forms, the writes of one statement draw the same values as in PostgreSQL, each once, but in another order. Moving the draws into a `RETURNING` does not reach them:
+**Taking turns.** Moving draws into a `RETURNING` does not reach three writes in a row, a write that a subquery reads, or a `RETURNING` that can fail. For a while those counted as no bug, since PostgreSQL's manual (7.8.4) calls
+their order unpredictable, and their cases compared only the values drawn. But PostgreSQL's order is the same under every plan there, and the values are stored.
 
-| Form | Why not |
-| --- | --- |
-| Three writes in a row | The third's draws move into the second's `RETURNING`, which runs when the first has ended: 5, 6 where PostgreSQL has 3, 6 |
-| A write that is read by a subquery, or beside another | PostgreSQL starts it when its first row is asked for, in the middle of the reader's row. The two are separate requests here, perhaps to different nodes. |
-| A `RETURNING` that can fail | Its error would be lost |
-| A write that is joined, or read twice | The reader needs more than the row at hand |
+`StepTurns` now puts off a step that shares a sequence with another, until its reader asks. If the reader draws between rows or may stop, each row is computed and written when asked for (`WriteInTurns`), and both run in the proxy.
+Otherwise the step runs whole on its writer, at the first request. Unread rest is written after the main part, from the last `WITH` query to the first. It needs the third division, and so cluster version 7.
 
-PostgreSQL's manual (7.8.4) calls the order of such writes unpredictable, and it does follow the plan. `WITH w AS (INSERT ... nextval('s') ... RETURNING *) INSERT ... SELECT nextval('s') FROM w JOIN k USING (i)`
-drew 4, 5, 6 on PostgreSQL 15, and 2, 4, 6 once `k` had an index.
+Running the reader inside the writer's open scope was considered, and dropped: a write that holds nothing back between rows can simply be opened again for each.
 
-**Test.** `cases/draws.txt`, which for those forms compares the values drawn, and `RefusedStepsTest`.
+**Wrong guess.** Marking the rows as an effect was not enough. A subquery in a select list was still computed for a whole batch, and before the insert's defaults. The subquery itself is now the effect, and the two select lists are merged, as in PostgreSQL.
+
+**Left to the plan.** A step under a join, a sort or an aggregate runs whole before its reader draws, which keeps large statements fast. That is one of PostgreSQL's orders: `WITH w AS (INSERT ... nextval('s') ... RETURNING *) INSERT ... SELECT nextval('s') FROM w JOIN k USING (i)`
+drew 4, 5, 6 on PostgreSQL 15, and 2, 4, 6 once `k` had an index. A statement that also has a locking subquery, `currval` or `lastval`, or that updates or deletes from a table which an earlier part wrote, takes no turns.
+
+**Test.** `cases/draws.txt` and `RefusedStepsTest`.
 
 Found by: a developer, with a search against PostgreSQL.

@@ -6,12 +6,11 @@ Found by a model tester of clients.
 
 **Cause.** The writer tested all rows' checks before it looked at any key.
 
-**Fix.** Once a check has failed, it takes the rows one by one. An update first changes the keys of the rows that come before the bad one, both by key and as they were written. Writes that go to files still test their checks first.
+**Fix.** Once a check has failed, it takes the rows one by one. An update first changes the keys of the rows that come before the bad one, both by key and as they were written.
+A large update looks for changed keys before it tests a batch's checks, and then takes that same way. A large insert takes the batch that failed row by row, and then sorts the rows before the bad one, which may have a duplicate among themselves.
+The sorter keeps the duplicate with the least id, and no longer the first in the order of keys. A row that cannot be computed also waits for the errors of earlier ones.
 
-**Open,** as `failing-insert`: serial values are used up for the rows after the bad one, since a writer computes all rows first. No value repeats.
-
-**Failed try.** A writer can already take rows singly, which draws none too many, but needs a commit in the catalog for each. 2,000 rows took 2.5 to 2.9 s that way, against 0.03 to 0.08 s, so loads would not end in time.
-Giving the values back would need a new kind of log entry, and could repeat one if it went wrong.
+Serial values were also used up for the rows after the bad one. They are now [given back](../../decisions/giving-values-back.md).
 
 **Cost.** Such a failing insert waits for the keys of its earlier rows, as in PostgreSQL.
 

@@ -1,5 +1,6 @@
 package turntable.engineapi;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,8 @@ public record BulkWrite(
     Indexes indexes,
     boolean overtaken,
     Draft.Large input,
-    Progress progress)
+    Progress progress,
+    List<Reply.Spare> spare)
     implements SnapshotWrite {
   /**
    * What earlier attempts have done of a spooled draft.

@@ -6,7 +6,6 @@ import java.util.List;
  * Any write at a snapshot starts as this. If its rows prove too many for a message, the writer
  * answers with a draft in files, and it goes on as a {@link BulkWrite}.
  *
- * @param spare what an attempt without effect has drawn
  * @param foretells whether its proxy must hear what it has drawn before it commits
  */
 public record GeneralWrite(

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Part;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.DrawLog;
 import turntable.sql.type.SequenceRef;
 
 /** How a request ended. */
@@ -152,15 +153,34 @@ public sealed interface Reply {
    * Any other reply, from a request that called nextval. It has the last step of each sequence, the
    * latest last.
    *
-   * @param spare after {@link Again}, the values that the next attempt should take first
+   * @param spare after {@link Again}, the values that the next attempt should take first. After
+   *     {@link Drafted}, those that the draft has.
+   * @param unused what it drew for rows after one that failed. Only the proxy may give that back,
+   *     since it would send the same draft or spare values again if this reply were lost.
    */
-  record Drew(List<LastValue> values, Reply reply, List<Spare> spare) implements Reply {}
+  record Drew(List<LastValue> values, Reply reply, List<Spare> spare, List<DrawLog.Run> unused)
+      implements Reply {}
 
   /** Values that a write drew before it locked any row. */
-  record Spare(long sequenceId, SequenceRef.Drawn values, long alterations) {}
+  record Spare(long sequenceId, SequenceRef.Drawn values, long alterations, long turn) {
+    public Spare with(SequenceRef.Drawn other) {
+      return new Spare(sequenceId, other, alterations, turn);
+    }
 
-  /** {@code alterations} is the count that the request first saw. */
-  record LastValue(long sequenceId, long value, long alterations) {}
+    public DrawLog.Run asRun() {
+      return new DrawLog.Run(sequenceId, values, turn);
+    }
+  }
+
+  /**
+   * {@code alterations} is the count that the request first saw. {@code turn} is as in {@link
+   * DrawLog.Run}.
+   */
+  record LastValue(long sequenceId, long value, long alterations, long turn) {
+    public LastValue(long sequenceId, long value, long alterations) {
+      this(sequenceId, value, alterations, 0);
+    }
+  }
 
   /** Any other reply, from a request that queued or computed for over a moment. */
   record Waited(EngineProtocol.Queued queued, long computedNanos, Reply reply) implements Reply {}

@@ -126,10 +126,11 @@ public record Request(
    *
    * @param patient false to fail as under NOWAIT where it would wait
    * @param onlyAsks true to lock none, and return those that the transaction has not written
+   * @param forUpdate the ids of the rows to lock FOR UPDATE, whatever the others get
    */
-  public record Page(int wanted, boolean patient, boolean onlyAsks) {
+  public record Page(int wanted, boolean patient, boolean onlyAsks, List<Long> forUpdate) {
     public Page(int wanted, boolean patient) {
-      this(wanted, patient, false);
+      this(wanted, patient, false, List.of());
     }
   }
 

@@ -16,6 +16,7 @@ import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.DrawLog;
 import turntable.sql.type.SequenceRef;
 
 /** Uses sequences for one statement, waiting while another transaction has altered them. */
@@ -51,30 +52,62 @@ public record SequenceClient(
   }
 
   /** Gives at least one value. {@code cache} reaches the values that the session has in hand. */
-  public SequenceRef.Drawn draw(
+  public DrawLog.Run draw(
       SequenceRef sequence, long alteration, int count, Function<Swap, SequenceRef.Drawn> cache) {
     if (sequence.cache() == 1) {
       return draw(sequence, alteration, count);
     }
     // Even a value in hand waits for an alteration, and holds off the next.
-    long origin = send(sequence, alteration, new SequenceRequest.Draw(0)).origin();
+    SequenceReply.Done now = send(sequence, alteration, new SequenceRequest.Draw(0));
     SequenceRef.Drawn inHand =
-        cache.apply(new Swap(sequence.id(), origin, count, SequenceRef.Drawn.NONE));
+        cache.apply(new Swap(sequence.id(), now.origin(), count, SequenceRef.Drawn.NONE));
     if (inHand.count() > 0) {
-      return inHand;
+      return new DrawLog.Run(sequence.id(), inHand, now.turn());
     }
-    SequenceRef.Drawn drawn =
+    DrawLog.Run drawn =
         draw(
             sequence,
             alteration,
             (int)
                 Math.min(
                     Integer.MAX_VALUE, Math.ceilDiv(count, sequence.cache()) * sequence.cache()));
-    var _ = cache.apply(new Swap(sequence.id(), origin, 0, drawn.after(count)));
-    return drawn.upTo(count);
+    var _ = cache.apply(new Swap(sequence.id(), now.origin(), 0, drawn.values().after(count)));
+    return new DrawLog.Run(sequence.id(), drawn.values().upTo(count), drawn.turn());
   }
 
-  private SequenceRef.Drawn draw(SequenceRef sequence, long alteration, int count) {
+  /**
+   * Returns values that nobody has seen, and never waits. If another has drawn since, they leave a
+   * gap. Under a CACHE, the rest of the last block that was begun goes to the session.
+   */
+  public void giveBack(
+      SequenceRef sequence,
+      long alteration,
+      DrawLog.Run unused,
+      Function<Swap, SequenceRef.Drawn> cache) {
+    SequenceRef.Drawn values = unused.values();
+    if (sequence.cache() > 1) {
+      long origin = send(sequence, alteration, new SequenceRequest.Read()).origin();
+      SequenceRef.Drawn inHand =
+          cache.apply(new Swap(sequence.id(), origin, Integer.MAX_VALUE, SequenceRef.Drawn.NONE));
+      if (inHand.count() > 0 && !values.leadsTo(inHand)) {
+        var _ = cache.apply(new Swap(sequence.id(), origin, 0, inHand));
+        return;
+      }
+      values = values.plus(inHand);
+      int kept = (int) (values.count() % sequence.cache());
+      var _ = cache.apply(new Swap(sequence.id(), origin, 0, values.upTo(kept)));
+      values = values.after(kept);
+    }
+    if (values.count() > 0) {
+      submit(
+          sequence,
+          alteration,
+          true,
+          new SequenceRequest.GiveBack(values.last(), values.count(), unused.turn()));
+    }
+  }
+
+  private DrawLog.Run draw(SequenceRef sequence, long alteration, int count) {
     SequenceReply.Done done = send(sequence, alteration, new SequenceRequest.Draw(count));
     SequenceState state = done.state();
     if (done.drawn() == 0) {
@@ -87,8 +120,9 @@ public record SequenceClient(
                   sequence.name(),
                   rises ? state.max() : state.min()));
     }
-    return new SequenceRef.Drawn(
-        state.last() - (done.drawn() - 1) * state.increment(), state.increment(), done.drawn());
+    long first = state.last() - (done.drawn() - 1) * state.increment();
+    return new DrawLog.Run(
+        sequence.id(), new SequenceRef.Drawn(first, state.increment(), done.drawn()), done.turn());
   }
 
   /** {@code alteration} is as in {@link SequenceRequest}. */

@@ -1,5 +1,6 @@
 package turntable.engineapi;
 
+import java.util.List;
 import turntable.sql.schema.Definition;
 
 /** A write that reads a snapshot, and keeps it through all its attempts. */
@@ -11,6 +12,9 @@ public sealed interface SnapshotWrite extends Request.Write permits GeneralWrite
    * does so in chunks that the next flip cannot undo.
    */
   boolean overtaken();
+
+  /** What an attempt without effect has drawn, or else what its draft has. */
+  List<Reply.Spare> spare();
 
   /** Whether the committed table has the indexes that the plan has. */
   sealed interface Indexes {

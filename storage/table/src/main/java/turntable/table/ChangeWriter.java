@@ -1,5 +1,7 @@
 package turntable.table;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 
 /**
@@ -7,7 +9,13 @@ import turntable.kernel.vector.Batch;
  * becomes files.
  */
 public interface ChangeWriter extends AutoCloseable {
-  /** Adds rows laid out as a snapshot's fields. A row outranks a delete of the same key. */
+  /** A row that has the key of one with a lesser id. */
+  record Duplicate(long id, List<Object> key) {}
+
+  /**
+   * Adds rows laid out as a snapshot's fields. A row outranks a delete of the same key. Once it has
+   * met a duplicate it throws UNIQUE_VIOLATION, but takes the rows all the same.
+   */
   void add(Batch rows, boolean deleted);
 
   /** Ends the change. Throws UNIQUE_VIOLATION if two live rows share a key. */
@@ -16,11 +24,11 @@ public interface ChangeWriter extends AutoCloseable {
   /** After finish, whether its indexes have shown that no two rows share a unique key's value. */
   boolean isSurelyDistinct();
 
-  /** After UNIQUE_VIOLATION, the greater id of the two rows. */
-  long duplicateId();
+  /** Ends the change, and leaves out each {@link Duplicate}. */
+  Change finishWithoutDuplicates();
 
-  /** After UNIQUE_VIOLATION, the key that they share. */
-  Object[] duplicateKey();
+  /** The one with the least id, among those met so far. */
+  @Nullable Duplicate firstDuplicate();
 
   @Override
   void close();

@@ -102,8 +102,15 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               var spare,
               var foretells) ->
           new GeneralWrite(wrong, mode, indexes, overtaken, input, ending, spare, foretells);
-      case BulkWrite(var _, var mode, var indexes, var overtaken, var input, var progress) ->
-          new BulkWrite(wrong, mode, indexes, overtaken, input, progress);
+      case BulkWrite(
+              var _,
+              var mode,
+              var indexes,
+              var overtaken,
+              var input,
+              var progress,
+              var spare) ->
+          new BulkWrite(wrong, mode, indexes, overtaken, input, progress, spare);
     };
   }
 

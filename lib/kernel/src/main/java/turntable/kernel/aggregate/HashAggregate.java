@@ -33,10 +33,13 @@ public record HashAggregate(
     int streams = first.canMerge() ? pace.limit(run.resources().maxStreams()) : 1;
     List<KeyHint> keyHints = KeyHint.through(hints, Rows.sequence(0, keyTypes.size()));
     AtomicBoolean used = new AtomicBoolean();
+    List<RowStream> inputs = input.open(run, keyHints, streams);
     List<Groups> partials =
         Parallel.collect(
             run,
-            input.open(run, keyHints, streams),
+            pace == Pace.ROW_BY_ROW
+                ? Operator.each(inputs, rows -> rows.flatMap(Pace::singly))
+                : inputs,
             () -> used.getAndSet(true) ? new Groups(this, run, 0) : first,
             Groups::add,
             Groups::leave);

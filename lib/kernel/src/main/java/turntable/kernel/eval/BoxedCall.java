@@ -62,7 +62,7 @@ final class BoxedCall implements Evaluator {
   @Override
   public Vector evaluate(Rows rows, Run run) {
     Vector[] vectors = Evaluator.evaluateAll(arguments, rows, run);
-    if (!Pace.hasEffect(function, arguments.size())) {
+    if (!Pace.hasEffect(function, arguments.size()) || SequenceBlock.serves(function)) {
       return apply(vectors, rows.size(), run);
     }
     return Tape.through(
@@ -152,7 +152,7 @@ final class BoxedCall implements Evaluator {
     ScalarFunction.Body body = function.body();
     Environment environment =
         SequenceBlock.serves(function)
-            ? new SequenceBlock(run.environment(), size)
+            ? new SequenceBlock(this, run.environment(), size)
             : run.environment();
     ValueMeter meter = new ValueMeter(this);
     @Nullable Object[] values = new Object[vectors.length];

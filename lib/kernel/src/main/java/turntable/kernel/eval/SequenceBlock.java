@@ -10,12 +10,14 @@ import turntable.sql.type.SequenceRef;
  * rows.
  */
 final class SequenceBlock implements Environment.Forwarding {
+  private final Object call;
   private final Environment base;
   private int rowsLeft;
   private SequenceRef.Drawn block = new SequenceRef.Drawn(0, 0, 0);
   private int used;
 
-  SequenceBlock(Environment base, int rows) {
+  SequenceBlock(Object call, Environment base, int rows) {
+    this.call = call;
     this.base = base;
     this.rowsLeft = rows;
   }
@@ -31,7 +33,7 @@ final class SequenceBlock implements Environment.Forwarding {
       throw new IllegalStateException("a row takes one value");
     }
     if (used == block.count()) {
-      block = base.takeFromSequence(sequence, rowsLeft);
+      block = Tape.draw(call, sequence, rowsLeft, base);
       used = 0;
     }
     rowsLeft--;

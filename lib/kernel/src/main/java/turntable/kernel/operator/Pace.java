@@ -31,6 +31,8 @@ public enum Pace {
   FREE,
   /** One batch at a time, since a call has an effect or needs the session. */
   SERIAL,
+  /** Likewise, but the only effect is to draw from sequences, which can be replayed. */
+  DRAWING,
   /** One row at a time, since effects must interleave, or end when the reader stops. */
   ROW_BY_ROW;
 
@@ -44,11 +46,17 @@ public enum Pace {
     if (calls.isEmpty()) {
       return FREE;
     }
-    return calls.stream().anyMatch(call -> isMark(call) || mindsItsMoment(call.function()))
-            || exprs.stream().anyMatch(Pace::hasEffectInSubquery)
-            || interfere(calls.stream().filter(Pace::hasEffect).toList())
-        ? ROW_BY_ROW
-        : SERIAL;
+    List<Expr.Call> effects = calls.stream().filter(Pace::hasEffect).toList();
+    if (calls.stream().anyMatch(call -> isMark(call) || mindsItsMoment(call.function()))
+        || exprs.stream().anyMatch(Pace::hasEffectInSubquery)
+        || interfere(effects)) {
+      return ROW_BY_ROW;
+    }
+    return !effects.isEmpty() && areDraws(effects) ? DRAWING : SERIAL;
+  }
+
+  private static boolean areDraws(List<Expr.Call> effects) {
+    return effects.stream().allMatch(call -> call.function().equals(Functions.nextValue()));
   }
 
   /** Any stored routine may fail or draw, and a name may be made while earlier rows are read. */
@@ -105,14 +113,23 @@ public enum Pace {
 
   /** Whether the order of these effects matters. That of draws from separate sequences does not. */
   public static boolean interfere(List<Expr.Call> effects) {
-    boolean separateSequences =
-        effects.stream().allMatch(call -> call.function().equals(Functions.nextValue()))
-            && Set.copyOf(effects).size() == effects.size();
+    boolean separateSequences = areDraws(effects) && Set.copyOf(effects).size() == effects.size();
     return effects.size() > 1 && !separateSequences;
   }
 
   /** The same expression, which makes its calls with an effect for one row at a time. */
   public static Expr rowByRow(Expr expr) {
+    return marked(expr, ScalarFunction.Intrinsic.IDENTITY);
+  }
+
+  /**
+   * Likewise for a plan that has yet to be planned, which drops calls that only pass a value on.
+   */
+  public static Expr plannedRowByRow(Expr expr) {
+    return marked(expr, ScalarFunction.Intrinsic.NONE);
+  }
+
+  private static Expr marked(Expr expr, ScalarFunction.Intrinsic intrinsic) {
     return Exprs.rewrite(
         expr,
         node ->
@@ -124,7 +141,7 @@ public enum Pace {
                         node.type(),
                         ScalarFunction.Volatility.VOLATILE,
                         false,
-                        ScalarFunction.Intrinsic.IDENTITY,
+                        intrinsic,
                         (values, _) -> values[0]),
                     List.of(node))
                 : node);
@@ -141,10 +158,12 @@ public enum Pace {
   RowStream apply(RowStream input, UnaryOperator<Rows> step) {
     return switch (this) {
       case FREE -> new Replaying(input, step, SqlState::isAboutData);
-      case SERIAL -> {
+      case SERIAL, DRAWING -> {
         Tape tape = new Tape();
         yield new Replaying(
-            input, rows -> tape.attempt(() -> step.apply(rows)), SqlState.OUT_OF_MEMORY::equals);
+            input,
+            rows -> tape.attempt(() -> step.apply(rows)),
+            this == DRAWING ? SqlState::isAboutData : SqlState.OUT_OF_MEMORY::equals);
       }
       case ROW_BY_ROW -> input.flatMap(Pace::singly).map(step);
     };

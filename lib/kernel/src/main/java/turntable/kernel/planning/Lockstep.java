@@ -3,6 +3,7 @@ package turntable.kernel.planning;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.operator.Pace;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.Expr;
@@ -43,6 +44,35 @@ public final class Lockstep {
     return Pace.effects(List.of(new Expr.Exists(query))).stream()
         .filter(call -> call.function().equals(Functions.nextValue()))
         .toList();
+  }
+
+  /**
+   * By sequence, how many values the query takes for each row that it gives. Null unless all its
+   * draws are of that kind, and in the order of those rows.
+   */
+  public static @Nullable Map<Long, Long> drawsPerRow(Plan query) {
+    Map<Long, Long> counts = new HashMap<>();
+    for (Plan node = query; node instanceof Plan.Project project; node = project.input()) {
+      Plans.expressions(project).forEach(expr -> countSureDraws(expr, counts));
+    }
+    long counted = counts.values().stream().mapToLong(Long::longValue).sum();
+    return counted == draws(query).size() ? counts : null;
+  }
+
+  /** A call computes all its arguments, whereas a CASE, say, may not. */
+  private static void countSureDraws(Expr expr, Map<Long, Long> counts) {
+    if (expr instanceof Expr.Call(var function, var arguments)) {
+      if (function.equals(Functions.nextValue())
+          && arguments.getFirst() instanceof Expr.Constant(Long sequenceId, _)) {
+        counts.merge(sequenceId, 1L, Long::sum);
+      }
+      arguments.forEach(argument -> countSureDraws(argument, counts));
+    }
+  }
+
+  /** The same query, which draws for one row at a time even if an aggregate or a sort reads all. */
+  public static Plan drawingSingly(Plan query) {
+    return Plans.rewrite(query, node -> Plans.mapExpressions(node, Pace::plannedRowByRow));
   }
 
   /** With {@code readSingly}, the query's own reader has effects between its rows. */

@@ -9,6 +9,7 @@ import turntable.sql.plan.Folding;
 import turntable.sql.plan.OuterJoins;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.UnreadColumns;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
@@ -41,7 +42,8 @@ public final class Binder {
 
   private static BoundStatement pruned(BoundStatement statement) {
     return statement.with(
-        statement.program().map(query -> OuterJoins.reduce(Folding.prune(query))),
+        UnreadColumns.computedIn(statement.program())
+            .map(query -> OuterJoins.reduce(Folding.prune(query))),
         statement.parameters());
   }
 

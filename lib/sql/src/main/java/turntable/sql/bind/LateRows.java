@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 
@@ -69,17 +69,12 @@ public final class LateRows extends AbstractList<Object> {
 
   /** The same step, which asks for the rows by a call that only a proxy can make. */
   static BoundStatement askedFor(BoundStatement step) {
-    return step.with(step.program().map(LateRows::askedFor), step.parameters());
-  }
-
-  private static Plan askedFor(Plan node) {
-    return Plans.mapExpressions(
-        Plans.mapChildren(node, LateRows::askedFor),
-        expr -> isScan(node) ? new Expr.Call(READ, List.of(expr)) : inSubqueries(expr));
-  }
-
-  private static Expr inSubqueries(Expr expr) {
-    return Exprs.mapSubquery(Exprs.mapChildren(expr, LateRows::inSubqueries), LateRows::askedFor);
+    UnaryOperator<Plan> rule =
+        node ->
+            isScan(node)
+                ? Plans.mapExpressions(node, rows -> new Expr.Call(READ, List.of(rows)))
+                : node;
+    return step.with(step.program().map(query -> Plans.rewrite(query, rule)), step.parameters());
   }
 
   private static boolean isScan(Plan node) {

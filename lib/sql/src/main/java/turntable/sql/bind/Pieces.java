@@ -38,14 +38,16 @@ import turntable.sql.type.SqlType;
  * @param here what the proxy computes. A write's queries are null where an engine runs them.
  * @param saved the queries that the proxy runs once for all of {@code here}; see {@link
  *     SavedSources}
- * @param sources the statement's own slots, one for each of {@code saved}, and one for each of the
- *     first pieces, which only read
+ * @param turns the parameters whose rows the proxy asks for one by one; see {@link TurnRows}
+ * @param sources the statement's own slots, one for each of {@code turns} and of {@code saved}, and
+ *     one for each of the first pieces, which only read
  * @param sent after those that read come {@link #lock} and {@link #write}
  */
 public record Pieces(
     List<Expr> steady,
     Here here,
     List<Plan> saved,
+    List<Integer> turns,
     List<Source> sources,
     List<BoundStatement> sent) {
   /**
@@ -121,11 +123,15 @@ public record Pieces(
   public static Pieces of(BoundStatement bound, Division division) {
     BoundStatement statement = StoredBodies.chosenIn(bound, division.isThird());
     if (division == Division.FIRST) {
-      return new Maker(statement, division).make();
+      return new Maker(statement, division).make(List.of());
     }
+    List<Integer> turns =
+        division == Division.THIRD_IN_PROXY ? TurnRows.readBy(statement) : List.of();
+    BoundStatement merged = division.isThird() ? InsertDefaults.amongColumns(statement) : statement;
+    BoundStatement own = turns.isEmpty() ? merged : TurnRows.inSlots(merged);
     BoundStatement split =
-        SavedSources.splitForProxy(division.isInProxy() ? LateRows.askedFor(statement) : statement);
-    return new Maker(WriteDivider.canShare(split) ? split : statement, division).make();
+        SavedSources.splitForProxy(division.isInProxy() ? LateRows.askedFor(own) : own);
+    return new Maker(WriteDivider.canShare(split) ? split : own, division).make(turns);
   }
 
   private static final class Maker {
@@ -141,7 +147,7 @@ public record Pieces(
       this.cutter = new PlanCutter(whole.sources());
     }
 
-    Pieces make() {
+    Pieces make(List<Integer> turns) {
       Program<Plan> divided =
           whole
               .program()
@@ -172,6 +178,7 @@ public record Pieces(
           steady,
           here,
           saved,
+          turns,
           Stream.concat(
                   whole.sources().stream(),
                   cutter.parts().stream()

@@ -40,7 +40,7 @@ public final class SharedDraws {
     return Set.copyOf(drawn).size() < drawn.size();
   }
 
-  private static Set<Expr> draws(Program<Plan> program) {
+  static Set<Expr> draws(Program<Plan> program) {
     Set<Expr> calls = new HashSet<>();
     for (Plan query : program.queries()) {
       Plans.anyExpression(
@@ -97,7 +97,7 @@ public final class SharedDraws {
   }
 
   /** Under the INSERT's query, a RETURNING is computed only as far as that reads it. */
-  static boolean cannotFail(Plan returning) {
+  public static boolean cannotFail(Plan returning) {
     return !Plans.anyExpression(
         returning,
         expr ->

@@ -42,9 +42,12 @@ import turntable.sql.type.TypeKind;
  * @param whole the statement as its client sees it. It has every step's tables, but cannot be run.
  */
 public record WriteSteps(BoundStatement whole, List<Step> steps) {
-  /** A piece can neither lock between its steps, nor let one read past another's changes. */
+  /**
+   * A piece cannot lock between its steps, interleave them, or let one read past another's changes.
+   */
   public static boolean fitInAPiece(List<Step> steps) {
-    return steps.stream().noneMatch(Step::locksOnly) && !readsBehindWrites(steps);
+    return steps.stream().noneMatch(step -> step.locksOnly() || step.asks())
+        && !readsBehindWrites(steps);
   }
 
   /**
@@ -72,12 +75,29 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
    *     rows written, which later steps leave alone; else -1. The keys are its last columns.
    * @param width how many of its columns come before those keys
    * @param probe for a lock, a query that has no row if the statement never gets to it
+   * @param asks whether it must run in the proxy, to take turns with other steps
    */
   public record Step(
-      BoundStatement statement, int feeds, int touches, int width, @Nullable BoundStatement probe) {
+      BoundStatement statement,
+      int feeds,
+      int touches,
+      int width,
+      @Nullable BoundStatement probe,
+      Turn turn,
+      boolean asks) {
     public boolean locksOnly() {
       return StepBinder.locksOnly(statement.program());
     }
+  }
+
+  /** When a step runs. See {@link StepTurns}. */
+  public enum Turn {
+    /** At its place among the steps. */
+    AT_ONCE,
+    /** All of it, when its first row is asked for. */
+    WHEN_ASKED,
+    /** Each row when that is asked for. */
+    BY_ROW
   }
 
   /** A step before its slots are numbered afresh. */
@@ -189,7 +209,9 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                     part.width(),
                     part.probe() == null
                         ? null
-                        : alone(new Program.Read<>(part.probe()), whole, parameters)))
+                        : alone(new Program.Read<>(part.probe()), whole, parameters),
+                    Turn.AT_ONCE,
+                    false))
             .toList();
     if (!namespace.hasFirstRules()) {
       steps.forEach(step -> LockingSubquery.requireWriterCanPick(step.statement()));
@@ -199,7 +221,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
       throw SqlException.unsupported(
           "a locking subquery with several locked tables, OFFSET, WITH TIES or a stored function");
     }
-    return new WriteSteps(whole, steps);
+    return new WriteSteps(whole, StepTurns.assigned(steps));
   }
 
   /** Columns {@code from} up to {@code to} of a step's rows, as a parameter holds them. */

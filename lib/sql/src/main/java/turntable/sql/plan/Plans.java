@@ -122,6 +122,18 @@ public final class Plans {
         expr -> Exprs.rewrite(expr, rule));
   }
 
+  /** Applies a rule to every node, children first, inside subqueries too. */
+  public static Plan rewrite(Plan plan, UnaryOperator<Plan> rule) {
+    return rule.apply(
+        mapExpressions(
+            mapChildren(plan, child -> rewrite(child, rule)), expr -> inSubqueries(expr, rule)));
+  }
+
+  private static Expr inSubqueries(Expr expr, UnaryOperator<Plan> rule) {
+    return Exprs.mapSubquery(
+        Exprs.mapChildren(expr, child -> inSubqueries(child, rule)), query -> rewrite(query, rule));
+  }
+
   /** Visits every node, parents first, inside subqueries too. */
   public static void forEach(Plan plan, Consumer<Plan> visit) {
     visit.accept(plan);

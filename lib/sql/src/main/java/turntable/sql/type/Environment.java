@@ -68,6 +68,12 @@ public interface Environment {
     throw SqlException.unsupported("a sequence in this context");
   }
 
+  /**
+   * Says that nobody has seen the last values that were taken of a sequence, as their rows come
+   * after one that has failed. They may be given out again.
+   */
+  default void putBack(long sequenceId, long count) {}
+
   /** The enum whose labels are shown for this one's values. A cursor may outlive a rename. */
   default NamedType.Enumeration shown(NamedType.Enumeration type) {
     return type;
@@ -130,6 +136,11 @@ public interface Environment {
     @Override
     default SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
       return base().takeFromSequence(sequence, count);
+    }
+
+    @Override
+    default void putBack(long sequenceId, long count) {
+      base().putBack(sequenceId, count);
     }
 
     @Override

@@ -11,6 +11,9 @@ record FixedDraws(Environment base, Double fixedDraw) implements Environment.For
   public void sleep(Duration duration) {}
 
   @Override
+  public void putBack(long sequenceId, long count) {}
+
+  @Override
   public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
     return new SequenceRef.Drawn(
         sequence.origin() + ((long) (fixedDraw * STEPS)) * sequence.increment(), 0, count);

@@ -26,6 +26,18 @@ public record SequenceRef(
       return taken >= count ? NONE : new Drawn(value(taken), increment, count - taken);
     }
 
+    /** Whether those follow at once, and the two fit in one. */
+    public boolean leadsTo(Drawn next) {
+      return increment == next.increment
+          && value(count) == next.first
+          && count <= Integer.MAX_VALUE - next.count;
+    }
+
+    /** With those that it {@link #leadsTo}. */
+    public Drawn plus(Drawn next) {
+      return new Drawn(first, increment, count + next.count);
+    }
+
     public long value(int index) {
       return first + index * increment;
     }

@@ -37,6 +37,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.DrawLog;
 import turntable.sql.type.Environment;
 import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.SequenceRef;
@@ -58,6 +59,7 @@ public final class Execution {
   private final @Nullable Speculation speculation;
   private @Nullable Snapshot substitute;
   private int replacedSlot = -1;
+  private boolean retracing;
   private List<EntryChange> premises = List.of();
   private @Nullable Double fixedDraw;
   private @Nullable Function<PlannedQuery, BatchStream> savedOpener;
@@ -351,6 +353,18 @@ public final class Execution {
     return fixedDraw == null ? own : own.withFixedDraw(fixedDraw);
   }
 
+  /**
+   * Starts a write that has failed anew, row by row. It computes its saved rows again, and does not
+   * sleep.
+   */
+  public BatchStream retrace(PlannedQuery changes) {
+    retracing = true;
+    saved.clear();
+    prepareSaved();
+    savedOpener = query -> query.singly().open(this::rowsIn, parameters, surroundings(false));
+    return savedOpener.apply(changes);
+  }
+
   /** For a run that is only compared with another. */
   public void fixDraws(double draw) {
     fixedDraw = draw;
@@ -426,7 +440,7 @@ public final class Execution {
       if (speculation != null) {
         throw speculation.refusal();
       }
-      if (!recheck) {
+      if (!recheck && !retracing) {
         idle(duration);
       }
     }
@@ -448,17 +462,28 @@ public final class Execution {
       for (Reply.LastValue kept : call.drawn()) {
         if (kept.sequenceId() == sequence.id()) {
           job.sequences().add(sequence.id(), kept.alterations());
-          job.noteDraw(sequence.id(), kept.value());
+          job.noteDraw(sequence.id(), kept.value(), 0);
           return new SequenceRef.Drawn(kept.value(), sequence.increment(), 1);
         }
       }
-      Reply.Spare spare = job.spare().take(sequence.id(), count);
-      if (spare != null) {
-        job.sequences().add(sequence.id(), spare.alterations());
-        job.noteDraw(sequence.id(), spare.values().last());
-        return spare.values();
+      SequenceRef.Drawn again = job.draws().take(sequence.id(), count);
+      if (again.count() > 0) {
+        return again;
       }
-      SequenceRef.Drawn drawn =
+      Reply.Spare drawn = job.spare().take(sequence.id(), count);
+      if (drawn != null) {
+        job.sequences().add(sequence.id(), drawn.alterations());
+      } else {
+        drawn = draw(sequence, count);
+        job.spare().add(drawn);
+      }
+      job.draws().add(drawn.asRun());
+      job.noteDraw(sequence.id(), drawn.values().last(), drawn.turn());
+      return drawn.values();
+    }
+
+    private Reply.Spare draw(SequenceRef sequence, int count) {
+      DrawLog.Run run =
           new SequenceClient(
                   services.catalog(),
                   request -> request.apply(Services.catalogDeadline()),
@@ -469,12 +494,16 @@ public final class Execution {
                   call.alterations().getOrDefault(sequence.id(), 0L),
                   count,
                   this::cached);
-      job.noteDraw(sequence.id(), drawn.last());
-      job.spare()
-          .add(
-              new Reply.Spare(
-                  sequence.id(), drawn, job.sequences().alterationsSeen(sequence.id())));
-      return drawn;
+      return new Reply.Spare(
+          sequence.id(), run.values(), job.sequences().alterationsSeen(sequence.id()), run.turn());
+    }
+
+    @Override
+    public void putBack(long sequenceId, long count) {
+      if (speculation != null) {
+        throw speculation.refusal();
+      }
+      job.draws().putBack(sequenceId, count);
     }
 
     @Override

@@ -25,6 +25,7 @@ import turntable.sql.SqlState;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.memory.WorkMemory.Standing;
+import turntable.sql.type.DrawLog;
 
 /** A request from its arrival until its last row has been fetched. */
 public final class Job {
@@ -66,6 +67,7 @@ public final class Job {
       new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled, this::awaitMemory);
   private final UsedSequences sequences = new UsedSequences();
   private final SpareValues spare = new SpareValues();
+  private final DrawLog draws = new DrawLog();
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();
@@ -367,29 +369,50 @@ public final class Job {
     return spare;
   }
 
+  public DrawLog draws() {
+    return draws;
+  }
+
   /** The last value of each sequence since the last reply. */
   public synchronized List<Reply.LastValue> lastValues() {
     return drawn == null ? List.of() : List.copyOf(drawn.values());
   }
 
-  synchronized void noteDraw(long sequenceId, long value) {
+  synchronized void noteDraw(long sequenceId, long value, long turn) {
     Map<Long, Reply.LastValue> values = drawn == null ? new LinkedHashMap<>() : drawn;
     values.remove(sequenceId);
     values.put(
-        sequenceId, new Reply.LastValue(sequenceId, value, sequences.alterationsSeen(sequenceId)));
+        sequenceId,
+        new Reply.LastValue(sequenceId, value, sequences.alterationsSeen(sequenceId), turn));
     drawn = values;
   }
 
   /** The reply, with what the session must know for currval. */
   public Reply withDraws(Reply reply) {
-    if (drawn == null) {
+    if (drawn == null && !(reply instanceof Reply.Failed)) {
       return reply;
     }
     synchronized (this) {
+      boolean goesOn = reply instanceof Reply.Again || reply instanceof Reply.Drafted;
+      List<DrawLog.Run> unused = goesOn ? List.of() : draws.removeAhead();
+      unused.forEach(this::noteUnused);
       List<Reply.LastValue> values = lastValues();
       drawn = null;
-      return new Reply.Drew(values, reply, reply instanceof Reply.Again ? spare.all() : List.of());
+      return values.isEmpty() && unused.isEmpty()
+          ? reply
+          : new Reply.Drew(values, reply, goesOn ? spare.all() : List.of(), unused);
     }
+  }
+
+  private void noteUnused(DrawLog.Run run) {
+    long id = run.sequenceId();
+    Long last = draws.last(id);
+    Map<Long, Reply.LastValue> values = drawn == null ? new LinkedHashMap<>() : drawn;
+    values.compute(
+        id,
+        (_, _) ->
+            last == null ? null : new Reply.LastValue(id, last, sequences.alterationsSeen(id)));
+    drawn = values;
   }
 
   /** For work on other threads than its own. All of its time in no queue then counts as work. */

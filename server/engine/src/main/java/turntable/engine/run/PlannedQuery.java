@@ -1,7 +1,9 @@
 package turntable.engine.run;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
 import turntable.kernel.PreparedQuery;
 import turntable.sql.type.SqlType;
@@ -22,6 +24,16 @@ public interface PlannedQuery extends PreparedQuery {
   /** Whether it may take values from a sequence, which a second run would skip. */
   default boolean draws() {
     return false;
+  }
+
+  /** As {@code Lockstep.drawsPerRow}. It is always safe to give null. */
+  default @Nullable Map<Long, Long> drawsPerRow() {
+    return null;
+  }
+
+  /** The same query, which draws for no row before that is asked for, if it can help it. */
+  default PreparedQuery singly() {
+    return this;
   }
 
   /** A plan for these sources that no other run shares, so that it can be profiled. */

@@ -38,9 +38,9 @@ public final class SpareValues {
         Spare next = untaken.remove(i);
         Drawn rest = next.values().after(count);
         if (rest.count() > 0) {
-          untaken.add(i, new Spare(sequenceId, rest, next.alterations()));
+          untaken.add(i, next.with(rest));
         }
-        return new Spare(sequenceId, next.values().upTo(count), next.alterations());
+        return next.with(next.values().upTo(count));
       }
     }
     return null;
@@ -50,6 +50,11 @@ public final class SpareValues {
     if (open && all.size() < MAX_DRAWS) {
       all.add(drawn);
     }
+  }
+
+  /** Whether these may be only the first of what was drawn. */
+  public static boolean mayBeCut(List<Spare> values) {
+    return values.size() >= MAX_DRAWS;
   }
 
   synchronized List<Spare> all() {

@@ -17,6 +17,7 @@ import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
 import turntable.kernel.planning.Lockstep;
+import turntable.kernel.planning.RetracedRead;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.bind.SharedDraws;
 import turntable.sql.plan.Plan;
@@ -47,10 +48,16 @@ final class KernelQuery implements PlannedQuery {
   private final boolean joins;
   private final boolean draws;
   private final boolean readSingly;
+  private final PreparedQuery entry;
   private final Map<Long, PreparedQuery> bySizes = new ConcurrentHashMap<>(2);
 
   private KernelQuery(
-      Plan plan, boolean readSingly, List<Source> sources, Resources resources, Spelling spelling) {
+      Plan plan,
+      boolean isRead,
+      boolean readSingly,
+      List<Source> sources,
+      Resources resources,
+      Spelling spelling) {
     this.plan = plan;
     this.readSingly = readSingly;
     this.spelling = spelling;
@@ -67,6 +74,10 @@ final class KernelQuery implements PlannedQuery {
             .mapToInt(node -> ((Plan.Scan) node).slot())
             .distinct()
             .toArray();
+    PreparedQuery usual =
+        (slots, parameters, environment) -> preparedFor(slots).open(slots, parameters, environment);
+    // A write is retraced as a whole, by its writer.
+    this.entry = isRead ? RetracedRead.of(plan, usual, singly()) : usual;
   }
 
   static Compiled compile(
@@ -76,8 +87,14 @@ final class KernelQuery implements PlannedQuery {
             ? write.forEachRow().getFirst()
             : null;
     return new Compiled(
-        program.map(
-            query -> new KernelQuery(query, query.equals(singly), sources, resources, spelling)),
+        program.map(query ->
+            new KernelQuery(
+                query,
+                program instanceof Program.Read,
+                query.equals(singly),
+                sources,
+                resources,
+                spelling)),
         sources);
   }
 
@@ -104,7 +121,18 @@ final class KernelQuery implements PlannedQuery {
   @Override
   public BatchStream open(
       IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
-    return preparedFor(slots).open(slots, parameters, environment);
+    return entry.open(slots, parameters, environment);
+  }
+
+  @Override
+  public @Nullable Map<Long, Long> drawsPerRow() {
+    return Lockstep.drawsPerRow(plan);
+  }
+
+  @Override
+  public PreparedQuery singly() {
+    return (slots, parameters, environment) ->
+        planned(Lockstep.drawingSingly(plan), slots, true).open(slots, parameters, environment);
   }
 
   private PreparedQuery preparedFor(IntFunction<DataSource> data) {
@@ -128,9 +156,13 @@ final class KernelQuery implements PlannedQuery {
 
   @Override
   public PreparedQuery plannedAnew(IntFunction<DataSource> data) {
+    return planned(plan, data, readSingly);
+  }
+
+  private PreparedQuery planned(Plan query, IntFunction<DataSource> data, boolean singly) {
     Map<Integer, IndexOffer> offers = new HashMap<>();
     return Planner.prepare(
-        plan,
+        query,
         sources,
         slot ->
             Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
@@ -139,7 +171,7 @@ final class KernelQuery implements PlannedQuery {
         slot ->
             offers.computeIfAbsent(
                 slot, _ -> spelling.of(sources.get(slot), data.apply(slot).indexes())),
-        readSingly,
+        singly,
         resources);
   }
 

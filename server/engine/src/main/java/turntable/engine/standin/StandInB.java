@@ -1,6 +1,7 @@
 package turntable.engine.standin;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,16 @@ public record StandInB(Resources resources) implements QueryEngine {
     @Override
     public boolean draws() {
       return query.draws();
+    }
+
+    @Override
+    public @Nullable Map<Long, Long> drawsPerRow() {
+      return query.drawsPerRow();
+    }
+
+    @Override
+    public PreparedQuery singly() {
+      return query.singly();
     }
 
     @Override

@@ -3,8 +3,12 @@ package turntable.engine.write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.run.SpareValues;
+import turntable.engine.write.apply.LockedRows;
+import turntable.engine.write.apply.RowWrite;
 import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.bulk.BulkDraft;
 import turntable.engine.write.bulk.ChunkedWrite;
@@ -40,6 +44,9 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
 
   final SnapshotWrite request;
 
+  /** How many rows come before the one at which a bulk draft has failed. */
+  private OptionalLong badRow = OptionalLong.empty();
+
   SnapshotPath(WriteRun run, SnapshotWrite request) {
     super(run);
     this.request = request;
@@ -67,14 +74,22 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
   final CompletableFuture<Reply> start() {
     if (request.input() instanceof Draft draft) {
       run.execution().restoreSaved(draft.saved());
-    }
-    return switch (request) {
-      case GeneralWrite general -> {
-        run.job().spare().open(general.spare());
-        yield startFrom(general.input());
+      if (!SpareValues.mayBeCut(request.spare())) {
+        request.spare().forEach(values -> run.job().draws().add(values.asRun()));
       }
-      case BulkWrite bulk -> resume(bulk);
-    };
+    } else {
+      run.job().spare().open(request.spare());
+    }
+    try {
+      return switch (request) {
+        case GeneralWrite general -> startFrom(general.input());
+        case BulkWrite bulk -> resume(bulk);
+      };
+    } catch (SqlException error) {
+      memory.close();
+      UnusedDraws.find(run, error, badRow);
+      throw error;
+    }
   }
 
   private CompletableFuture<Reply> startFrom(Input.InMessage input) {
@@ -135,7 +150,7 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
     List<Batch> batches = new ArrayList<>();
     try (BatchStream stream = changes) {
       long rows = 0;
-      for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+      for (Batch batch; (batch = nextAfter(batches, stream)) != null; ) {
         batches.add(batch);
         rows += batch.size();
         boolean fits = memory.addOrSpill(batch.size(), Batches.bytes(batch));
@@ -157,6 +172,24 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
     return whenHeld(batches, isDear(busyBefore));
   }
 
+  /** If an inserted row cannot be computed, the error of an earlier one goes first. */
+  private @Nullable Batch nextAfter(List<Batch> earlier, BatchStream changes) {
+    try {
+      return changes.next();
+    } catch (SqlException error) {
+      if (run.program().command() == Program.Command.INSERT
+          && UnusedDraws.isOfOneRow(error)
+          && !earlier.isEmpty()) {
+        LockedRows rows = lockedRows();
+        rows.unlessFailing(() -> {
+          new RowWrite(run, rows).apply(run.proposals(Batches.stream(earlier)));
+          throw error;
+        });
+      }
+      throw error;
+    }
+  }
+
   private boolean isDear(long busyBefore) {
     return isSuppliedOnce() || run.job().busyNanos() - busyBefore > SLOW.toNanos();
   }
@@ -168,11 +201,12 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
   private Reply stream(List<Batch> first, BatchStream rest) {
     memory.close();
     try (BulkDraft draft = bulkDraft()) {
-      first.forEach(draft::add);
-      for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
-        draft.add(batch);
+      Change change;
+      try {
+        change = draft.writeAll(first, rest);
+      } finally {
+        badRow = draft.badRow();
       }
-      Change change = draft.finish();
       return whenInFiles(change, draft.rows());
     }
   }

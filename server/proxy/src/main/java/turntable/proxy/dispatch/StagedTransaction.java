@@ -504,6 +504,12 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public long rowsWithSpace(long tableId, long committed) {
+    StagedTable staged = work.table(tableId);
+    return staged == null ? committed : (staged.isEmptied() ? 0 : committed) + staged.addedRows();
+  }
+
+  @Override
   public long copyStamp(long tableId) {
     StagedTable staged = work.table(tableId);
     return staged == null ? 0 : staged.copyStamp();

@@ -120,6 +120,9 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
    */
   void noteMereCopy(long tableId);
 
+  /** How many rows take space in a table that has so many committed. Deleted ones still do. */
+  long rowsWithSpace(long tableId, long committed);
+
   /** The stamp of the rows that the transaction has done nothing else to, or zero. */
   long copyStamp(long tableId);
 

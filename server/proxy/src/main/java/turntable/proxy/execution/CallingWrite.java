@@ -11,11 +11,9 @@ import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.StatementHost;
-import turntable.proxy.trigger.EventQueue;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
@@ -25,9 +23,9 @@ import turntable.sql.schema.Definition;
  * A write that calls stored routines. A writer never calls back, so the proxy computes the changes
  * and sends them in lots.
  */
-final class CallingWrite {
+final class CallingWrite implements ChangeSink {
   @SuppressWarnings("ArrayRecordComponent")
-  private record Computed(@Nullable Object[] asSent, long notices) implements PiecedWrite.Unsent {}
+  private record Computed(@Nullable Object[] asSent, Traces traces) implements PiecedWrite.Unsent {}
 
   private final PiecedWrite write;
   private final Program.Write<Plan> program;
@@ -39,15 +37,15 @@ final class CallingWrite {
   private final WaitingRows<Computed> unsent;
   private final Set<List<@Nullable Object>> upserted = new HashSet<>();
   private long statementsSeen;
-  private long noticesSeen;
+  private Traces tracesSeen;
   private long count;
 
   private CallingWrite(StatementHost host, PiecedWrite write) {
     this.host = host;
-    this.unlocked = new WaitingRows<>(host, this::lock);
+    this.unlocked = new WaitingRows<>(host, this::lockLot);
     this.unsent = new WaitingRows<>(host, this::send);
     this.statementsSeen = host.nesting().statements();
-    this.noticesSeen = host.notices().mark();
+    this.tracesSeen = Traces.now(host);
     this.write = write;
     this.program = write.program;
   }
@@ -60,92 +58,87 @@ final class CallingWrite {
       Invocation invocation,
       BiFunction<Confirmed, Invocation, Result> writer) {
     return PiecedWrite.run(
-        host,
-        engines,
-        confirmed,
-        invocation,
-        writer,
-        null,
-        write -> writeAll(host, write, invocation.supplied()));
-  }
-
-  /** Returns how many rows it has written. */
-  static long writeAll(StatementHost host, PiecedWrite write, @Nullable Supplies supplied) {
-    write.confirmed.plan().statement().requireNoTriggers();
-    return write.pieces.here().onConflict() == null
-        ? new CallingWrite(host, write).writeAll(supplied)
-        : upsertAll(host, write, supplied);
+        host, engines, confirmed, invocation, writer, null, write -> sinkFor(host, write));
   }
 
   /** A DO UPDATE that the proxy computes goes the way that it would among triggers. */
-  private static long upsertAll(
-      StatementHost host, PiecedWrite write, @Nullable Supplies supplied) {
-    EventQueue none = new EventQueue(host);
-    try {
-      return new TriggeredWrite(host, write, none).writeAll(supplied);
-    } finally {
-      none.endStatement();
-    }
+  static ChangeSink sinkFor(StatementHost host, PiecedWrite write) {
+    write.confirmed.plan().statement().requireNoTriggers();
+    return write.pieces.here().onConflict() == null
+        ? new CallingWrite(host, write)
+        : new TriggeredWrite(host, write, null);
   }
 
-  private long writeAll(@Nullable Supplies supplied) {
-    if (write.pieces.here().rows() != null || write.computesPicked()) {
-      try (unlocked;
-          unsent;
-          ValueRows rows = write.changes(supplied)) {
-        write.whileOpen(
-            unlocked::flush,
-            this::flush,
-            () -> write.forEachLot(rows, lot -> lot.forEach(this::take)));
-      }
-    }
+  @Override
+  public void begin() {}
+
+  @Override
+  public void take(List<@Nullable Object[]> lot) {
+    lot.forEach(this::takeOne);
+  }
+
+  @Override
+  public void lock() {
+    unlocked.flush();
+  }
+
+  @Override
+  public void close() {
+    unsent.close();
+    unlocked.close();
+  }
+
+  /** If the writer computes the changes, it has been sent nothing yet. */
+  @Override
+  public long end() {
     if (!write.hasSent()) {
       send(List.of());
     }
     return count;
   }
 
-  private void take(@Nullable Object[] change) {
-    long notices = host.notices().mark();
+  private void takeOne(@Nullable Object[] change) {
+    Traces traces = Traces.now(host);
     if (write.pieces.here().recheck() == null) {
-      pass(change, notices, () -> {});
+      pass(change, traces, () -> {});
     } else {
-      unlocked.add(new Computed(change, notices), change);
+      unlocked.add(new Computed(change, traces), change);
     }
     if (write.rowByRow) {
       flush();
     } else if (host.nesting().statements() != statementsSeen
-        || (notices != noticesSeen && write.pieces.here().violations() != null)) {
+        || (!traces.equals(tracesSeen) && write.pieces.here().violations() != null)) {
       // A routine has acted on this row, which must be settled before the next one's is called.
       unlocked.flush();
     }
     statementsSeen = host.nesting().statements();
-    noticesSeen = host.notices().mark();
+    tracesSeen = Traces.now(host);
   }
 
-  private void flush() {
+  @Override
+  public void flush() {
     unlocked.flush();
     unsent.flush();
   }
 
   /** Passes on the changes that still apply, each to the newest state of its locked row. */
-  private void lock(List<Computed> lot) {
-    IdentityHashMap<@Nullable Object[], Long> marks = new IdentityHashMap<>();
-    lot.forEach(each -> marks.put(each.asSent(), each.notices()));
+  private void lockLot(List<Computed> lot) {
+    IdentityHashMap<@Nullable Object[], Traces> marks = new IdentityHashMap<>();
+    lot.forEach(each -> marks.put(each.asSent(), each.traces()));
     write.forEachLocked(
         lot.stream().<@Nullable Object[]>map(Computed::asSent).toList(),
         UnaryOperator.identity(),
         (change, untouched) ->
-            pass(change, marks.getOrDefault(change, host.notices().mark()), untouched));
+            pass(change, marks.getOrDefault(change, Traces.now(host)), untouched));
   }
 
-  private void pass(@Nullable Object[] change, long notices, Runnable requireUntouched) {
-    long unchecked = host.notices().mark();
+  private void pass(@Nullable Object[] change, Traces traces, Runnable requireUntouched) {
+    Traces unchecked = Traces.now(host);
     write.requireChecks(change, this::flush);
     requireUntouched.run();
     write.noteChanged(change);
-    long checked = host.notices().mark();
-    unsent.add(new Computed(change, checked == unchecked ? notices : checked), change);
+    Traces checked = Traces.now(host);
+    unsent.add(new Computed(change, checked.equals(unchecked) ? traces : checked), change);
   }
 
   private void send(List<Computed> lot) {

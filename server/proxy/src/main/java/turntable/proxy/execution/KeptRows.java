@@ -16,6 +16,9 @@ final class KeptRows implements AutoCloseable {
   private @Nullable ValueRows running;
   private boolean ended;
 
+  /** A reader may try again after an error, and must not then find the rows at their end. */
+  private @Nullable RuntimeException failure;
+
   /** {@code hold} is told the size of each row that is kept. */
   KeptRows(Supplier<ValueRows> query, LongConsumer hold) {
     this.query = query;
@@ -29,10 +32,7 @@ final class KeptRows implements AutoCloseable {
 
   private @Nullable List<@Nullable Object[]> lot(int index) {
     if (index == lots.size() && !ended) {
-      if (running == null) {
-        running = query.get();
-      }
-      List<@Nullable Object[]> lot = running.lots().get();
+      List<@Nullable Object[]> lot = nextLot();
       if (lot == null) {
         ended = true;
       } else {
@@ -42,6 +42,21 @@ final class KeptRows implements AutoCloseable {
       }
     }
     return index < lots.size() ? lots.get(index) : null;
+  }
+
+  private @Nullable List<@Nullable Object[]> nextLot() {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      if (running == null) {
+        running = query.get();
+      }
+      return running.lots().get();
+    } catch (RuntimeException thrown) {
+      failure = thrown;
+      throw thrown;
+    }
   }
 
   @Override

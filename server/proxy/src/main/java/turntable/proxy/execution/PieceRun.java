@@ -184,7 +184,13 @@ final class PieceRun implements AutoCloseable {
 
   private DataSource source(int slot, Map<Source.Role, DataSource> given) {
     BoundStatement whole = confirmed.plan().bound();
-    int added = slot - whole.sources().size();
+    List<Integer> turns = plan.bound().turns();
+    int turn = slot - whole.sources().size();
+    if (turn >= 0 && turn < turns.size()) {
+      PutOffSteps.Asked asked = (PutOffSteps.Asked) requireNonNull(arguments.get(turns.get(turn)));
+      return new Lots(plan.bound().sources().get(slot).types(), 1, asked.rows);
+    }
+    int added = turn - turns.size();
     if (added >= 0 && added < saved.size()) {
       return new Lots(
           plan.bound().sources().get(slot).types(), Batches.ROWS, saved.get(added)::fromStart);

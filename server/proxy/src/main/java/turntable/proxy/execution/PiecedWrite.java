@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,6 +101,9 @@ final class PiecedWrite {
 
   private final StatementHost host;
 
+  /** Whether other steps of its statement write between its rows. */
+  private final boolean amongOthers;
+
   private final LongSet ownStamps = new LongOpenHashSet();
   private long sentRows;
   private final PieceRun run;
@@ -122,6 +125,7 @@ final class PiecedWrite {
   /** The rows of the query around the write, if that has run in step with it. */
   private @Nullable List<@Nullable Object[]> answered;
 
+  private Predicate<@Nullable Object[]> locksForUpdate = _ -> false;
   private KeyShifts shifts = KeyShifts.NONE;
   private boolean sentAny;
   private boolean computedAll;
@@ -137,6 +141,7 @@ final class PiecedWrite {
       StatementHost host,
       Confirmed confirmed,
       PieceRun run,
+      boolean inTurns,
       long wantedRows,
       @Nullable Consumer<List<@Nullable Object[]>> early,
       BiFunction<Confirmed, Invocation, Result> writer) {
@@ -152,13 +157,21 @@ final class PiecedWrite {
     this.program = (Program.Write<Plan>) confirmed.plan().bound().program();
     this.target = confirmed.plan().bound().sources().get(program.target());
     this.table = requireNonNull(confirmed.plan().statement().target());
+    boolean draws = here.rows() != null && SharedDraws.anyIn(here.rows());
+    boolean asks = !pieces.turns().isEmpty();
+    this.amongOthers = inTurns || asks;
     this.rowByRow =
-        Pieces.returnsRowByRow(program)
+        inTurns
+            || (draws && program.onConflict() != null && program.onConflict().update() != null)
+            || (asks
+                && (program.fires() != null
+                    || program.forEachRow().stream().skip(1).anyMatch(SharedDraws::anyIn)))
+            || Pieces.returnsRowByRow(program)
             || (computesPicked() && SharedDraws.anyIn(program.changes()))
             || (here.rows() != null && Pieces.drawsByTurns(program) && drawsForEachRow())
             || (!program.enclosed()
                 && !program.command().locksOnly()
-                && mindsItsTurn(here.returning()));
+                && (mindsItsTurn(here.returning()) || (draws && mayFail(here.returning()))));
     this.upsertsInLots =
         program.fires() == null
             && early == null
@@ -182,10 +195,7 @@ final class PiecedWrite {
     overtakenAtFirst = overtaken;
   }
 
-  /**
-   * {@code writer} runs one piece in the transaction. {@code work} returns how many rows it wrote.
-   * {@code early} is as in {@link Call}.
-   */
+  /** {@code writer} runs one piece in the transaction. {@code early} is as in {@link Call}. */
   static Result run(
       StatementHost host,
       EngineCalls engines,
@@ -193,7 +203,7 @@ final class PiecedWrite {
       Invocation invocation,
       BiFunction<Confirmed, Invocation, Result> writer,
       @Nullable Consumer<List<@Nullable Object[]>> early,
-      ToLongFunction<PiecedWrite> work) {
+      Function<PiecedWrite, ChangeSink> sinks) {
     try (PieceRun run =
         new PieceRun(
             host,
@@ -202,9 +212,9 @@ final class PiecedWrite {
             invocation.parameters(),
             host.environment(confirmed.entries()))) {
       PiecedWrite write =
-          new PiecedWrite(host, confirmed, run, invocation.wantedRows(), early, writer);
+          new PiecedWrite(host, confirmed, run, false, invocation.wantedRows(), early, writer);
       try {
-        long count = write.finish(work);
+        long count = write.writeAll(sinks.apply(write), invocation.supplied());
         return run.answer(write.answer(null), count, invocation);
       } catch (RerunException rerun) {
         throw write.sentAny ? Conflicts.definitionChanged() : rerun;
@@ -212,9 +222,39 @@ final class PiecedWrite {
     }
   }
 
-  private long finish(ToLongFunction<PiecedWrite> work) {
+  /** As {@link #run}, but each row is written when it is read. */
+  static ValueRows inTurns(
+      StatementHost host,
+      EngineCalls engines,
+      Confirmed confirmed,
+      List<@Nullable Object> arguments,
+      BiFunction<Confirmed, Invocation, Result> writer,
+      Function<PiecedWrite, ChangeSink> sinks) {
+    PieceRun run =
+        new PieceRun(host, engines, confirmed, arguments, host.environment(confirmed.entries()));
     try {
-      return work.applyAsLong(this);
+      PiecedWrite write = new PiecedWrite(host, confirmed, run, true, Long.MAX_VALUE, null, writer);
+      return WriteInTurns.of(write, sinks.apply(write)).thenClosing(run::close);
+    } catch (RuntimeException failure) {
+      run.close();
+      throw failure;
+    }
+  }
+
+  /** Returns how many rows it has written. */
+  private long writeAll(ChangeSink sink, @Nullable Supplies supplied) {
+    try (sink) {
+      whileOpen(
+          sink,
+          () -> {
+            sink.begin();
+            if (here.rows() != null || computesPicked() || program.fires() != null) {
+              try (ValueRows rows = changes(supplied)) {
+                forEachLot(rows, sink::take);
+              }
+            }
+          });
+      return sink.end();
     } catch (SqlException error) {
       if (early != null && !returned.isEmpty() && error.origin() == SqlException.Origin.POSTGRES) {
         var _ = answer(error);
@@ -227,6 +267,10 @@ final class PiecedWrite {
   private boolean drawsForEachRow() {
     return Stream.<@Nullable Plan>of(here.rows(), here.onConflict(), here.returning())
         .anyMatch(query -> query != null && SharedDraws.anyIn(query));
+  }
+
+  private static boolean mayFail(@Nullable Plan returning) {
+    return returning != null && !SharedDraws.cannotFail(returning);
   }
 
   /** Whether it reads or changes a sequence or a setting, as making the next row may. */
@@ -267,33 +311,33 @@ final class PiecedWrite {
   }
 
   /**
-   * Meanwhile {@code lock} is run before a routine may wait, and {@code flush} before it looks at
-   * the target. That is also run at the end.
+   * Meanwhile the sink locks its rows before a routine may wait, and flushes before one looks at
+   * the target. It also flushes at the end.
    */
-  void whileOpen(Runnable lock, Runnable flush, Runnable work) {
+  void whileOpen(ChangeSink sink, Runnable work) {
     Runnable lockAll =
         () -> {
-          lock.run();
+          sink.lock();
           lockGathered();
         };
     Runnable toTheEnd =
         () -> {
           try {
             work.run();
-            lock.run();
+            sink.lock();
             computedAll = true;
           } catch (SqlException error) {
             computedAll = true;
             if (error.code().matches("(22|23|P0).*")
                 || (early != null && error.origin() == SqlException.Origin.POSTGRES)) {
               // An earlier row's error goes first.
-              flush.run();
+              sink.flush();
             }
             throw error;
           }
-          flush.run();
+          sink.flush();
         };
-    host.nesting().whileWriting(table.id(), lockAll, flush, () -> overtaken++, toTheEnd);
+    host.nesting().whileWriting(table.id(), lockAll, sink::flush, () -> overtaken++, toTheEnd);
   }
 
   private void lockGathered() {
@@ -353,7 +397,7 @@ final class PiecedWrite {
   /**
    * Hands on all the changes. A query around the write that draws by turns with it sets the pace.
    */
-  void forEachLot(ValueRows changes, Consumer<List<@Nullable Object[]>> write) {
+  private void forEachLot(ValueRows changes, Consumer<List<@Nullable Object[]>> write) {
     AskedRows rows = new AskedRows(changes, write, returned);
     Plan query = here.returning();
     if (query != null && rowByRow && program.enclosed()) {
@@ -363,6 +407,11 @@ final class PiecedWrite {
           run.open(query, Map.of(Source.Role.CHANGED, changed)).shownTo(early).atLeast(wantedRows);
     }
     rows.writeRest();
+  }
+
+  /** The rows of these changes are locked FOR UPDATE, also if the change then no longer applies. */
+  void lockForUpdate(Predicate<@Nullable Object[]> changes) {
+    locksForUpdate = changes;
   }
 
   /**
@@ -391,10 +440,17 @@ final class PiecedWrite {
     }
     Map<@Nullable Object, @Nullable Object[]> newest = new HashMap<>();
     if (!offered.isEmpty()) {
+      List<Long> forUpdate =
+          lot.stream()
+              .filter(locksForUpdate)
+              .map(change -> (Long) requireNonNull(change[ROW_ID]))
+              .toList();
       ValueRows.of(
               send(
                   pieces.lock(),
-                  run.view().locking(offered, new Request.Page(offered.size(), patient, onlyAsks)),
+                  run.view()
+                      .locking(
+                          offered, new Request.Page(offered.size(), patient, onlyAsks, forUpdate)),
                   List.of(),
                   null))
           .all()
@@ -609,8 +665,8 @@ final class PiecedWrite {
   interface Unsent {
     @Nullable Object[] asSent();
 
-    /** The session's mark when it was ready. */
-    long notices();
+    /** The session's, when it was ready. */
+    Traces traces();
   }
 
   /**
@@ -630,7 +686,7 @@ final class PiecedWrite {
     } catch (SqlException error) {
       if (lot.isEmpty()
           || !FailingRow.mayCause(error)
-          || (early == null && lot.getFirst().notices() == host.notices().mark())) {
+          || (early == null && lot.getFirst().traces().equals(Traces.now(host)))) {
         throw error;
       }
       FailingRow<T> first =
@@ -645,7 +701,7 @@ final class PiecedWrite {
       if (first == null) {
         throw error;
       }
-      host.notices().dropAfter(first.row().notices());
+      first.row().traces().dropLater(host);
       throw first.error();
     }
     written.accept(lot, result);
@@ -664,6 +720,13 @@ final class PiecedWrite {
         hold(ValueSizes.of(Arrays.asList(kept)));
       }
     }
+  }
+
+  /** The rows that it has kept since this was last called. */
+  List<@Nullable Object[]> takeReturned() {
+    List<@Nullable Object[]> rows = new ArrayList<>(returned);
+    returned.clear();
+    return rows;
   }
 
   /** {@code failure} is what ended the write early, if anything. */
@@ -745,6 +808,7 @@ final class PiecedWrite {
     // What the transaction has staged since may rest on rows that the statement's snapshot lacks.
     ReadPoint point =
         sentAny
+                || amongOthers
                 || (confirmed.runner() instanceof QueryView && program.fires() != null)
                 || host.nesting().statements() != statementsBefore
             ? runner.readPoint(piece.statement().tableIds())

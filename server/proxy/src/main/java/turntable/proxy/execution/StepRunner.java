@@ -28,6 +28,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.LateRows;
+import turntable.sql.bind.TurnRows;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
@@ -60,6 +61,11 @@ public final class StepRunner {
   private final Environment environment;
   private final List<@Nullable Object> parameters;
   private final LateLocks late;
+  private final PutOffSteps putOff = new PutOffSteps();
+
+  /** Whether its steps keep to their turns, which engines before the third division cannot. */
+  private final boolean takesTurns;
+
   private long bytes;
   private @Nullable Result answer;
 
@@ -76,6 +82,9 @@ public final class StepRunner {
     this.confirmed = confirmed;
     this.environment = host.environment(confirmed.entries());
     this.parameters = withNoRowsPassed(confirmed.plan(), own);
+    this.takesTurns =
+        confirmed.plan().steps().stream().anyMatch(step -> step.step().asks())
+            && host.services().dispatcher().division().isThird();
   }
 
   /** The parameters of a plan's first step. */
@@ -92,7 +101,8 @@ public final class StepRunner {
   public Result run(AfterWrites.Queue queue, Call call) {
     Refusals.ofWrite(confirmed.plan());
     confirmed.plan().steps().forEach(step -> step.plan().constantErrors().raise(parameters));
-    try (CallerSnapshot snapshot = new CallerSnapshot(host.transaction())) {
+    try (CallerSnapshot snapshot = new CallerSnapshot(host.transaction());
+        putOff) {
       Confirmed whole =
           new Confirmed(
               confirmed.plan(), host.transaction().work(), confirmed.point(), confirmed.entries());
@@ -117,6 +127,14 @@ public final class StepRunner {
       if (!isNeeded(step, before, queue)) {
         continue;
       }
+      if (takesTurns && step.step().turn() != WriteSteps.Turn.AT_ONCE) {
+        putOff.add(
+            step.step().feeds(), step.plan().writes(), () -> rowsInTurn(step, before, queue, call));
+        continue;
+      }
+      if (answer != null && step.plan().writes()) {
+        putOff.finishWritesAfter(step.step().feeds());
+      }
       Runnable work = () -> runStep(step, before, queue, call);
       if (isLate(step)) {
         late.putOff(step, work);
@@ -127,13 +145,36 @@ public final class StepRunner {
           && mayAskAfterChanges(write, steps.subList(i + 1, steps.size()))) {
         late.takeAllOn(requireNonNull(step.plan().statement().target()).id());
       }
-      if (step.plan().callsRoutines()) {
+      if (step.plan().callsRoutines() || (takesTurns && step.step().asks())) {
         runUnseenBy(steps.subList(i + 1, steps.size()), before, () -> late.around(work));
       } else {
         work.run();
       }
     }
+    putOff.finishWritesAfter(-1);
     return requireNonNull(answer);
+  }
+
+  /** As {@link PutOffSteps} has them. */
+  private ValueRows rowsInTurn(
+      CachedPlan.Step step, Runner before, AfterWrites.Queue queue, Call call) {
+    if (step.step().turn() == WriteSteps.Turn.WHEN_ASKED) {
+      runStep(step, before, queue, call);
+      return ValueRows.endingIn(
+          inOneColumn((List<?>) requireNonNull(parameters.get(step.step().feeds()))), null);
+    }
+    CachedPlan plan = planOf(step, call);
+    Confirmed own = new Confirmed(plan, before, confirmed.point(), confirmed.entries());
+    ValueRows rows =
+        plan.writes()
+            ? writes.stageInTurns(own, argumentsOf(plan), queue)
+            : new LocalQuery(host, engines, own).values(argumentsOf(plan), environment);
+    List<SqlType> types = step.plan().fields().stream().map(field -> field.type().plain()).toList();
+    return rows.map(lot -> inOneColumn(WriteSteps.asPassed(lot, types, 0, step.step().width())));
+  }
+
+  private static List<@Nullable Object[]> inOneColumn(List<?> passed) {
+    return passed.stream().<@Nullable Object[]>map(row -> new Object[] {row}).toList();
   }
 
   private static boolean mayAskAfterChanges(
@@ -244,7 +285,10 @@ public final class StepRunner {
     boolean mayMove =
         plan.sessionValues().calls().stream()
             .noneMatch(each -> Exprs.any(each, RowsInStep::isLastValue));
-    return mayMove && (late.anyWaitsFor(plan) || (plan.writes() && earlyOf(step, call) != null))
+    return mayMove
+            && ((takesTurns && step.step().asks())
+                || late.anyWaitsFor(plan)
+                || (plan.writes() && earlyOf(step, call) != null))
         ? plan.inProxy(host.services().dispatcher().division())
         : plan;
   }
@@ -278,6 +322,19 @@ public final class StepRunner {
             plan.callsRoutines() || !plan.writes() ? before : host.transaction().work(),
             confirmed.point(),
             confirmed.entries());
+    List<@Nullable Object> arguments = argumentsOf(plan);
+    Invocation invocation =
+        binary == null
+            ? engines.invocation(arguments, List.of(), null).forValues().wanting(wanted)
+            : engines.invocation(arguments, binary, null);
+    if (!plan.writes()) {
+      Result result = engines.dispatchStep(step, invocation);
+      return early == null ? result : Writes.shown(result, early);
+    }
+    return writes.stage(step, invocation, queue, early);
+  }
+
+  private List<@Nullable Object> argumentsOf(CachedPlan plan) {
     List<@Nullable Object> arguments =
         plan.sessionValues().calls().isEmpty()
             ? new ArrayList<>(parameters)
@@ -292,15 +349,10 @@ public final class StepRunner {
                       () -> lateRows(index),
                       () -> late.takeAllOn(requireNonNull(plan.statement().target()).id()))));
     }
-    Invocation invocation =
-        binary == null
-            ? engines.invocation(arguments, List.of(), null).forValues().wanting(wanted)
-            : engines.invocation(arguments, binary, null);
-    if (!plan.writes()) {
-      Result result = engines.dispatchStep(step, invocation);
-      return early == null ? result : Writes.shown(result, early);
+    for (int index : takesTurns ? TurnRows.readBy(plan.bound()) : List.<Integer>of()) {
+      arguments.set(index, plan.isInProxy() ? putOff.asked(index) : putOff.all(index));
     }
-    return writes.stage(step, invocation, queue, early);
+    return arguments;
   }
 
   private Object lateRows(int parameter) {

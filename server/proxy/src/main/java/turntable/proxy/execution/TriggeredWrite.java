@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
-import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.proxy.trigger.EventQueue;
@@ -28,7 +27,7 @@ import turntable.sql.schema.Trigger;
  * A write that may fire triggers. Each row is locked, goes through its BEFORE triggers, and waits
  * to be sent with others. They are all sent before any routine looks at their table.
  */
-final class TriggeredWrite {
+final class TriggeredWrite implements ChangeSink {
   /** A change that its triggers have let through, also as the writer takes it. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Passed(
@@ -36,7 +35,7 @@ final class TriggeredWrite {
       Trigger.Event meant,
       @Nullable Object[] forWriter,
       int sentColumns,
-      long notices)
+      Traces traces)
       implements PiecedWrite.Unsent {
     @Override
     public @Nullable Object[] asSent() {
@@ -51,13 +50,17 @@ final class TriggeredWrite {
   private final Program.@Nullable OnConflict<Plan> onConflict;
   private final WaitingRows<Passed> unsent;
   private final boolean upserts;
+  private final @Nullable EventQueue ownEvents;
 
   /** The rows that an upsert has written, which must not be in the way of its later ones. */
   private final Set<List<?>> upserted = new HashSet<>();
 
   private long count;
 
-  TriggeredWrite(StatementHost host, PiecedWrite write, EventQueue events) {
+  /** {@code shared} is the statement's queue, or null for a write that can fire no trigger. */
+  TriggeredWrite(StatementHost host, PiecedWrite write, @Nullable EventQueue shared) {
+    EventQueue events = shared != null ? shared : new EventQueue(host);
+    this.ownEvents = shared != null ? null : events;
     Entries entries = write.confirmed.entries();
     this.host = host;
     this.write = write;
@@ -72,26 +75,38 @@ final class TriggeredWrite {
     this.columns = write.table.definition().columns();
     this.onConflict = write.program.onConflict();
     this.upserts = onConflict != null && onConflict.update() != null;
+    if (write.program.command() == Program.Command.MERGE) {
+      write.lockForUpdate(change ->
+          eventOf(change) == Trigger.Event.DELETE
+              && triggers.firesBefore(changeOf(change, oldRowOf(change))));
+    }
   }
 
-  /** Returns how many rows it has written. */
-  long writeAll(@Nullable Supplies supplied) {
-    try (unsent) {
-      write.whileOpen(
-          () -> {},
-          this::flush,
-          () -> {
-            triggers.beforeStatement();
-            try (ValueRows rows = write.changes(supplied)) {
-              write.forEachLot(rows, this::take);
-            }
-          });
-    }
+  @Override
+  public void begin() {
+    triggers.beforeStatement();
+  }
+
+  /** No row waits that is not locked. */
+  @Override
+  public void lock() {}
+
+  @Override
+  public long end() {
     triggers.afterStatement();
     return count;
   }
 
-  private void take(List<@Nullable Object[]> lot) {
+  @Override
+  public void close() {
+    unsent.close();
+    if (ownEvents != null) {
+      ownEvents.endStatement();
+    }
+  }
+
+  @Override
+  public void take(List<@Nullable Object[]> lot) {
     if (write.table.definition() instanceof Definition.View) {
       lot.forEach(this::leaveToTriggers);
       return;
@@ -170,7 +185,7 @@ final class TriggeredWrite {
 
   private Passed passed(Change change, Trigger.Event meant, @Nullable Object[] forWriter) {
     return new Passed(
-        change, meant, forWriter, write.firstColumn() + columns.size(), host.notices().mark());
+        change, meant, forWriter, write.firstColumn() + columns.size(), Traces.now(host));
   }
 
   private void hold(Passed passed) {
@@ -185,7 +200,8 @@ final class TriggeredWrite {
     }
   }
 
-  private void flush() {
+  @Override
+  public void flush() {
     unsent.flush();
   }
 

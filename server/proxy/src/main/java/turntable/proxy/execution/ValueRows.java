@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
@@ -69,6 +70,15 @@ record ValueRows(Supplier<@Nullable List<@Nullable Object[]>> lots, Runnable onC
             watcher.accept(lot);
           }
           return lot;
+        },
+        onClose);
+  }
+
+  ValueRows map(UnaryOperator<List<@Nullable Object[]>> change) {
+    return new ValueRows(
+        () -> {
+          List<@Nullable Object[]> lot = lots.get();
+          return lot == null ? null : change.apply(lot);
         },
         onClose);
   }

@@ -89,25 +89,16 @@ final class Writes {
       Invocation invocation,
       AfterWrites.Queue queue,
       @Nullable Consumer<List<@Nullable Object[]>> early) {
-    host.nesting().noteInner(write.plan().statement());
-    if (!write.plan().firesTriggers()) {
-      queue.events().beginWrite(null);
-    }
+    begin(write, queue);
     if (write.plan().callsRoutines()) {
-      BiFunction<Confirmed, Invocation, Result> writer =
-          (piece, rows) ->
-              queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched));
       return PiecedWrite.run(
           host,
           engines,
           write,
           invocation,
-          writer,
+          writerFor(queue),
           early,
-          pieced ->
-              write.plan().firesTriggers()
-                  ? new TriggeredWrite(host, pieced, queue.events()).writeAll(invocation.supplied())
-                  : CallingWrite.writeAll(host, pieced, invocation.supplied()));
+          pieced -> sinkFor(pieced, queue));
     }
     Confirmed staged =
         write.runner() instanceof EarlyWrite
@@ -116,6 +107,32 @@ final class Writes {
     Result result =
         queue.watch(staged, invocation, watched -> engines.dispatchStep(staged, watched));
     return early == null ? result : shown(result, early);
+  }
+
+  /** As {@link #stage}, for a write in the proxy. Each row is written when it is read. */
+  ValueRows stageInTurns(
+      Confirmed write, List<@Nullable Object> arguments, AfterWrites.Queue queue) {
+    begin(write, queue);
+    return PiecedWrite.inTurns(
+        host, engines, write, arguments, writerFor(queue), pieced -> sinkFor(pieced, queue));
+  }
+
+  private void begin(Confirmed write, AfterWrites.Queue queue) {
+    host.nesting().noteInner(write.plan().statement());
+    if (!write.plan().firesTriggers()) {
+      queue.events().beginWrite(null);
+    }
+  }
+
+  private BiFunction<Confirmed, Invocation, Result> writerFor(AfterWrites.Queue queue) {
+    return (piece, rows) ->
+        queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched));
+  }
+
+  private ChangeSink sinkFor(PiecedWrite write, AfterWrites.Queue queue) {
+    return write.confirmed.plan().firesTriggers()
+        ? new TriggeredWrite(host, write, queue.events())
+        : CallingWrite.sinkFor(host, write);
   }
 
   /** Reads an answer of values at once. */

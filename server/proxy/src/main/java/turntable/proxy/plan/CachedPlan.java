@@ -17,6 +17,8 @@ import turntable.kernel.IndexOffer;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
+import turntable.kernel.planning.Lockstep;
+import turntable.kernel.planning.RetracedRead;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
@@ -522,13 +524,22 @@ public final class CachedPlan {
             expr ->
                 expr instanceof Expr.Call call
                     && AdvisoryFunctions.includes(call.function().name()));
-    return Planner.prepare(
-        JoinedDraws.placedInProxy(query, read, singly),
-        read.sources(),
-        estimatedRows,
-        _ -> IndexOffer.NONE,
-        singly,
-        resources);
+    Plan placed = JoinedDraws.placedInProxy(query, read, singly);
+    PreparedQuery usual =
+        Planner.prepare(
+            placed, read.sources(), estimatedRows, _ -> IndexOffer.NONE, singly, resources);
+    return RetracedRead.of(
+        placed,
+        usual,
+        (data, parameters, environment) ->
+            Planner.prepare(
+                    Lockstep.drawingSingly(placed),
+                    read.sources(),
+                    slot -> data.apply(slot).estimatedRows(),
+                    _ -> IndexOffer.NONE,
+                    true,
+                    resources)
+                .open(data, parameters, environment));
   }
 
   private static void requirePopulated(BoundStatement bound, Entries entries) {

@@ -14,8 +14,9 @@ import turntable.kernel.Resources;
 import turntable.metadata.Entries;
 import turntable.sql.bind.Division;
 import turntable.sql.bind.Pieces;
+import turntable.sql.bind.SharedDraws;
+import turntable.sql.bind.TurnRows;
 import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
 import turntable.sql.plan.SessionValues;
 
 /** The plans of a statement's {@link Pieces}. Safe for several threads. */
@@ -35,8 +36,8 @@ public final class PiecedPlan {
         !division.isInProxy()
             || Pieces.areNeeded(whole.bound())
             || !whole.lateParameters().isEmpty()
-            || (whole.bound().program() instanceof Program.Write<Plan> write
-                && Pieces.drawsByTurns(write))
+            || !TurnRows.readBy(whole.bound()).isEmpty()
+            || whole.bound().program().queries().stream().anyMatch(SharedDraws::anyIn)
             || SessionValues.needsSession(whole.bound());
     pieces = Pieces.of(whole.bound(), division);
     sent =

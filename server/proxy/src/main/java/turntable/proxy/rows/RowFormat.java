@@ -11,6 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowShape;
@@ -47,6 +49,10 @@ public final class RowFormat {
         if (value == null) {
           out.writeInt(-1);
           continue;
+        }
+        if (fields.get(i).binary() && fields.get(i).isAccessList()) {
+          throw new SqlException(
+              SqlState.UNDEFINED_FUNCTION, "no binary output function available for type aclitem");
         }
         byte[] bytes =
             fields.get(i).binary()

@@ -7,16 +7,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.catalog.api.EntryChange;
+import turntable.engineapi.Reply;
+import turntable.metadata.Item;
+import turntable.net.RpcException;
 import turntable.proxy.dispatch.sequence.Draws;
 import turntable.proxy.dispatch.sequence.SequenceCache;
 import turntable.proxy.dispatch.sequence.SequenceUse;
 import turntable.proxy.transaction.TransactionState;
+import turntable.sql.SqlException;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.DrawLog;
+import turntable.sql.type.SequenceRef;
 
 /**
  * The last value that one session took of each sequence. It outlives a rollback, as in PostgreSQL.
  */
 public final class DrawnValues implements Draws {
+  private static final Logger LOG = LoggerFactory.getLogger(DrawnValues.class);
   private static final long NONE = 0;
 
   /** The latest comes last. Null until the first, since most sessions never draw. */
@@ -50,6 +60,105 @@ public final class DrawnValues implements Draws {
       values = new LinkedHashMap<>();
     }
     values.putLast(sequenceId, value);
+  }
+
+  /** Notes values that the proxy has drawn itself. */
+  void drew(DrawLog.Run run) {
+    log(run);
+    drew(run.sequenceId(), run.values().last());
+  }
+
+  private void log(DrawLog.Run run) {
+    DrawLog log = transaction.get().sequences().log();
+    Long current = valueOf(run.sequenceId());
+    if (current != null) {
+      log.startAfter(run.sequenceId(), current);
+    }
+    log.add(run);
+  }
+
+  @Override
+  public void note(Reply.Drew reply) {
+    if (reply.reply() instanceof Reply.Written && transaction.get().sequences().hasLog()) {
+      reply.values().forEach(this::log);
+    }
+    Draws.super.note(reply);
+    reply.unused().forEach(this::giveBack);
+  }
+
+  /** Of a write inside another statement, only the last value is known. Most draw no other. */
+  private void log(Reply.LastValue last) {
+    SequenceRef sequence = refOf(last.sequenceId());
+    if (sequence != null) {
+      log(
+          new DrawLog.Run(
+              sequence.id(),
+              new SequenceRef.Drawn(last.value(), sequence.increment(), 1),
+              last.turn()));
+    }
+  }
+
+  /** It holds until the transaction ends. */
+  public Map<Long, Long> mark() {
+    return transaction.get().sequences().log().mark();
+  }
+
+  /** For a statement that fails, and has drawn since the mark only for rows that nobody sees. */
+  public void giveBackAfter(Map<Long, Long> mark) {
+    DrawLog log = transaction.get().sequences().log();
+    log.goTo(mark);
+    giveBackAhead(log);
+  }
+
+  /** See {@link turntable.sql.type.Environment#putBack}. */
+  void putBack(long sequenceId, long count) {
+    DrawLog log = transaction.get().sequences().log();
+    log.putBack(sequenceId, count);
+    giveBackAhead(log);
+  }
+
+  private void giveBackAhead(DrawLog log) {
+    for (DrawLog.Run unused : log.removeAhead()) {
+      Long last = log.last(unused.sequenceId());
+      if (values != null) {
+        values.computeIfPresent(unused.sequenceId(), (_, _) -> last);
+        values = values.isEmpty() ? null : values;
+      }
+      giveBack(unused);
+    }
+  }
+
+  /** A failure only leaves a gap, and must not take the place of the statement's own error. */
+  private void giveBack(DrawLog.Run unused) {
+    TransactionState own = transaction.get();
+    SequenceRef sequence = refOf(unused.sequenceId());
+    if (sequence == null || unused.turn() == 0) {
+      return;
+    }
+    try {
+      own.sequences()
+          .withClient(
+              (_, _) -> {},
+              client -> {
+                client.giveBack(sequence, alterationOf(sequence), unused, cache::swap);
+                return unused;
+              });
+    } catch (RpcException | SqlException failure) {
+      LOG.debug("Could not give back values of sequence {}", sequence.id(), failure);
+    }
+  }
+
+  private @Nullable SequenceRef refOf(long sequenceId) {
+    Item item = transaction.get().entries().byId(sequenceId);
+    return item != null && item.rel().definition() instanceof Definition.Sequence sequence
+        ? sequence.ref(sequenceId, item.name())
+        : null;
+  }
+
+  /** The transaction's latest alteration of it, or 0. */
+  long alterationOf(SequenceRef sequence) {
+    List<Long> made = transaction.get().staged().alterationsOf(sequence.id());
+    return made.isEmpty() ? 0 : made.getLast();
   }
 
   /** Makes a value the current one without making its sequence the latest, as setval does. */

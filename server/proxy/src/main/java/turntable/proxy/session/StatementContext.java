@@ -13,8 +13,10 @@ import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
+import turntable.proxy.spi.OwnRows;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
+import turntable.proxy.transaction.TransactionState;
 import turntable.sql.bind.Assignments;
 import turntable.sql.bind.Binder;
 import turntable.sql.function.AdvisoryFunctions;
@@ -116,6 +118,11 @@ public final class StatementContext implements Environment, RowShape.Finder {
   }
 
   @Override
+  public void putBack(long sequenceId, long count) {
+    session.drawn().putBack(sequenceId, count);
+  }
+
+  @Override
   public <T> T service(Class<T> type) {
     if (type == AdvisoryFunctions.Locks.class) {
       return type.cast(session.transaction().advisory(session));
@@ -131,6 +138,11 @@ public final class StatementContext implements Environment, RowShape.Finder {
     }
     if (type == RowShape.Finder.class) {
       return type.cast(this);
+    }
+    if (type == OwnRows.class) {
+      TransactionState transaction = session.transaction();
+      OwnRows none = (_, committed) -> committed;
+      return type.cast(transaction.hasWork() ? (OwnRows) transaction.work()::rowsWithSpace : none);
     }
     if (type == SessionSequences.class) {
       return type.cast(new StatementSequences(session, drawnLater));

@@ -48,6 +48,10 @@ public final class StatementHost {
     return session.notices();
   }
 
+  public DrawnValues drawn() {
+    return session.drawn();
+  }
+
   public String databaseName() {
     return session.database().name();
   }

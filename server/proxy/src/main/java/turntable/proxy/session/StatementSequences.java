@@ -21,6 +21,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.DrawLog;
 import turntable.sql.type.SequenceRef;
 
 /**
@@ -38,11 +39,11 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
     if (item == null || !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX)) {
       session.transaction().modes().requireWritable("nextval()");
     }
-    SequenceRef.Drawn drawn =
+    DrawLog.Run drawn =
         withClient(client ->
             client.draw(sequence, alteration(sequence), count, session.drawn().cache()::swap));
-    session.drawn().drew(sequence.id(), drawn.last());
-    return drawn;
+    session.drawn().drew(drawn);
+    return drawn.values();
   }
 
   @Override
@@ -180,8 +181,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   }
 
   private long alteration(SequenceRef sequence) {
-    List<Long> made = session.transaction().staged().alterationsOf(sequence.id());
-    return made.isEmpty() ? 0 : made.getLast();
+    return session.drawn().alterationOf(sequence);
   }
 
   private <T> T withClient(Function<SequenceClient, T> work) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.metadata.Item;
+import turntable.proxy.spi.OwnRows;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
@@ -133,11 +134,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case SCHEMA_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onSchema();
       case DATABASE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onDatabase();
       case HAS_ROLE -> new PrivilegeInquiry(directory, a, 1).onRole();
-      case RELATION_SIZE ->
-          new Sizes(directory, catalog).ofRelation(a.int8(0), a.textOr(1, "main"));
-      case INDEXES_SIZE -> new Sizes(directory, catalog).ofIndexes(a.int8(0));
-      case DATABASE_SIZE -> new Sizes(directory, catalog).ofDatabase(a.get(0));
-      case TABLESPACE_SIZE -> new Sizes(directory, catalog).ofAllTables();
+      case RELATION_SIZE -> sizes(directory, a).ofRelation(a.int8(0), a.textOr(1, "main"));
+      case INDEXES_SIZE -> sizes(directory, a).ofIndexes(a.int8(0));
+      case DATABASE_SIZE -> sizes(directory, a).ofDatabase(a.get(0));
+      case TABLESPACE_SIZE -> sizes(directory, a).ofAllTables();
       case SET_VALUE -> sequences(a).set(a.int8(0), a.int8(1), a.count() < 3 || a.bool(2));
       case NEXT_VALUE -> sequences(a).next(a.int8(0));
       case LAST_DRAWN -> sequences(a).lastDrawn(a.int8(0));
@@ -279,6 +279,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     return directory.relation(relationId) instanceof RelationInfo relation
         ? relation.comments().get(columnId)
         : null;
+  }
+
+  private Sizes sizes(Directory directory, Arguments a) {
+    return new Sizes(directory, catalog, a.environment().service(OwnRows.class));
   }
 
   private SequenceFunctions sequences(Arguments a) {

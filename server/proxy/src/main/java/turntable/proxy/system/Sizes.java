@@ -1,22 +1,25 @@
 package turntable.proxy.system;
 
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.metadata.Rights;
+import turntable.proxy.spi.OwnRows;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.type.Types;
 
 /** Estimates sizes in bytes from row counts and column types, since a proxy reads no files. */
-record Sizes(Directory directory, Catalog catalog) {
+record Sizes(Directory directory, Catalog catalog, OwnRows own) {
   /** What PostgreSQL's planner assumes for a value of varying length. */
   private static final int USUAL_WIDTH = 32;
 
@@ -28,10 +31,12 @@ record Sizes(Directory directory, Catalog catalog) {
     if (!Set.of("main", "fsm", "vm", "init").contains(fork)) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid fork name");
     }
-    return relation.isStoredTable() && fork.equals("main")
-        ? sum(
-            ClusterViews.await(deadline -> catalog.readPoint(new long[] {relation.id()}, deadline)))
-        : 0;
+    return relation.isStoredTable() && fork.equals("main") ? ofTables(relation.id()) : 0;
+  }
+
+  private long ofTables(long... ids) {
+    ReadPoint point = ClusterViews.await(deadline -> catalog.readPoint(ids, deadline));
+    return LongStream.of(ids).map(id -> bytesOf(id, point.tables().get(id))).sum();
   }
 
   @Nullable Long ofIndexes(long tableOid) {
@@ -61,19 +66,21 @@ record Sizes(Directory directory, Catalog catalog) {
                   .filter(entries::isHere)
                   .mapToLong(Item::id)
                   .toArray();
-          return sum(ClusterViews.await(deadline -> catalog.readPoint(ids, deadline)));
+          return ofTables(ids);
         })
         .orElse(null);
   }
 
   long ofAllTables() {
-    return sum(ClusterViews.await(catalog::allTables));
+    return ClusterViews.await(catalog::allTables).tables().values().stream()
+        .mapToLong(head -> bytesOf(head.id(), head))
+        .sum();
   }
 
-  private long sum(ReadPoint point) {
-    return point.tables().values().stream()
-        .mapToLong(head -> head.rows() * width(directory.entries().byId(head.id())))
-        .sum();
+  /** A table that is not yet committed has no head. */
+  private long bytesOf(long id, @Nullable TableHead head) {
+    return own.rowsWithSpace(id, head == null ? 0 : head.rows())
+        * width(directory.entries().byId(id));
   }
 
   private static long width(@Nullable Item table) {

@@ -184,6 +184,12 @@ public final class WriteTriggers {
     return new Change(change.oldRow, row);
   }
 
+  /** Whether it has BEFORE triggers, for which PostgreSQL locks the row as the change would. */
+  public boolean firesBefore(Change change) {
+    Item holder = holderOf(change);
+    return holder != null && !of(holder, Timing.BEFORE, change.event(), true).isEmpty();
+  }
+
   private @Nullable Change beforeMove(Item from, Change update) {
     Change delete = new Change(update.oldRow, null);
     if (inTurn(from, Timing.BEFORE, delete) == null) {

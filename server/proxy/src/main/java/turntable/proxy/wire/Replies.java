@@ -21,6 +21,11 @@ public final class Replies {
       return new Field(name, type, type.typmod(), 0, 0, false);
     }
 
+    /** See {@link AccessLists}. */
+    public boolean isAccessList() {
+      return type.array() && AccessLists.include(tableOid, columnNumber);
+    }
+
     public Field withType(SqlType changed) {
       return new Field(name, changed, modifier, tableOid, columnNumber, binary);
     }
@@ -143,7 +148,7 @@ public final class Replies {
       string(field.name());
       out.writeInt(field.tableOid())
           .writeShort(field.columnNumber())
-          .writeInt(Types.oid(type))
+          .writeInt(field.isAccessList() ? AccessLists.TYPE_OID : Types.oid(type))
           .writeShort(Types.length(field.type()))
           .writeInt(type.named() == null ? Math.max(-1, field.modifier()) : -1)
           .writeShort(field.binary() ? 1 : 0);

@@ -11,6 +11,7 @@ import turntable.engine.batch.SpooledAnswer;
 import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.witness.Answer;
 import turntable.kernel.DataSource;
+import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
@@ -20,7 +21,6 @@ import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Environment;
-import turntable.sql.type.SequenceRef;
 
 /**
  * Spark computes values that PostgreSQL never would, such as a subquery for the rows that a CASE
@@ -32,24 +32,25 @@ record ErrorCheck(Supplier<PlannedQuery> standIn, Resources resources) {
    * The stand-in's rows and then its error. If it meets none, this throws an error that makes the
    * statement a blocker.
    *
-   * @param drawn by sequence, the first steps that Spark took
+   * @param drawn by sequence, how many values Spark took. The stand-in takes them again.
    */
   FailingAnswer verdict(
       SqlException ofSpark,
       IntFunction<DataSource> slots,
       List<@Nullable Object> parameters,
       Environment environment,
-      Map<SequenceRef, SequenceRef.Drawn> drawn) {
+      Map<Long, Long> drawn) {
+    drawn.forEach(environment::putBack);
+    PreparedQuery query = drawn.isEmpty() ? standIn.get() : standIn.get().singly();
     Run scratch = new Run(new Run.Inputs(slots, List.of(), environment, resources), 0);
     Spool before = new Spool(scratch);
     boolean handedOn = false;
-    try (BatchStream rows = standIn.get().open(slots, parameters, new Again(environment, drawn))) {
+    try (BatchStream rows = query.open(slots, parameters, new Again(environment))) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         before.add(Rows.of(batch));
       }
     } catch (SqlException own) {
-      // After draws, these rows would all have the same value.
-      if (Answer.isFault(own) || !drawn.isEmpty()) {
+      if (Answer.isFault(own)) {
         throw own;
       }
       handedOn = true;
@@ -64,16 +65,9 @@ record ErrorCheck(Supplier<PlannedQuery> standIn, Resources resources) {
         "Spark fails on a value that the statement does not need: " + ofSpark.getMessage());
   }
 
-  /** A second run does not sleep, or advance a sequence, for the same statement again. */
-  private record Again(Environment base, Map<SequenceRef, SequenceRef.Drawn> drawn)
-      implements Environment.Forwarding {
+  /** A second run does not sleep for the same statement again. */
+  private record Again(Environment base) implements Environment.Forwarding {
     @Override
     public void sleep(Duration duration) {}
-
-    @Override
-    public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
-      SequenceRef.Drawn first = drawn.get(sequence);
-      return first != null ? first : base.takeFromSequence(sequence, count);
-    }
   }
 }

@@ -35,6 +35,7 @@ import turntable.engine.batch.FailingAnswer;
 import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.witness.Answer;
 import turntable.kernel.DataSource;
+import turntable.kernel.PreparedQuery;
 import turntable.kernel.vector.BatchStream;
 import turntable.spark.Shortcut;
 import turntable.spark.SparkValues;
@@ -116,6 +117,16 @@ public final class SparkQuery implements PlannedQuery {
   @Override
   public boolean joins() {
     return joins;
+  }
+
+  @Override
+  public @Nullable Map<Long, Long> drawsPerRow() {
+    return errors.standIn().get().drawsPerRow();
+  }
+
+  @Override
+  public PreparedQuery singly() {
+    return errors.standIn().get().singly();
   }
 
   /**

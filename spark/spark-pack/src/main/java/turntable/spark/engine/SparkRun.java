@@ -54,7 +54,7 @@ public final class SparkRun {
   private final List<SqlType> types;
   private final Environment environment;
   private final Map<Integer, DataSource> slots = new HashMap<>();
-  private final Map<SequenceRef, SequenceRef.Drawn> drawn = new ConcurrentHashMap<>();
+  private final Map<Long, Long> drawn = new ConcurrentHashMap<>();
   private final List<Supplier<BatchStream>> parts = new CopyOnWriteArrayList<>();
   private final Tasks tasks;
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
@@ -238,8 +238,8 @@ public final class SparkRun {
     scratch.close();
   }
 
-  /** By sequence, the first steps that this run took. */
-  Map<SequenceRef, SequenceRef.Drawn> drawn() {
+  /** By sequence, how many values this run has taken. */
+  Map<Long, Long> drawn() {
     return drawn;
   }
 
@@ -283,7 +283,7 @@ public final class SparkRun {
       SparkRun run = withId(runId);
       SequenceRef.Drawn steps =
           run.outsideSpark(() -> run.environment.takeFromSequence(sequence, count));
-      run.drawn.putIfAbsent(sequence, steps);
+      run.drawn.merge(sequence.id(), (long) steps.count(), Long::sum);
       return steps;
     }
   }

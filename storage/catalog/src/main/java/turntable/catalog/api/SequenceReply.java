@@ -7,14 +7,15 @@ public sealed interface SequenceReply {
    *
    * @param alterations how often the sequence has been altered or locked, committed or not
    * @param origin for a draw, the alteration that made the state, or 0. A lock makes none.
+   * @param turn within one, the sequence only moves on by draws. 0 before cluster version 7.
    */
-  record Done(SequenceState state, int drawn, long alterations, long origin)
+  record Done(SequenceState state, int drawn, long alterations, long origin, long turn)
       implements SequenceReply {}
 
   /** Nothing was done, as another transaction has altered the sequence, or only claimed it. */
   record Held(SequenceRequest.Holder holder, boolean onlyClaimed) implements SequenceReply {}
 
-  /** An alteration was not made, as the sequence has been used since it stood as expected. */
+  /** Nothing was done, as the sequence has been used since it stood as expected. */
   record Moved() implements SequenceReply {}
 
   /** The request's id is too old to tell whether it was applied before. */

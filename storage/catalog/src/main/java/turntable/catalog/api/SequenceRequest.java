@@ -2,6 +2,7 @@ package turntable.catalog.api;
 
 import org.jspecify.annotations.Nullable;
 import turntable.net.Address;
+import turntable.net.codec.Since;
 
 /**
  * One use of a sequence. It takes effect at once, and no rollback undoes it, except that an
@@ -26,6 +27,15 @@ public record SequenceRequest(
   public record Draw(int count) implements Action {}
 
   public record SetValue(CommitId once, long value, boolean called) implements Action {}
+
+  /**
+   * Undoes the draws of the values up to {@code last}, which nobody has seen. It does nothing
+   * unless they are the sequence's last, and its {@link SequenceReply.Done#turn} is still theirs.
+   */
+  @Since(GiveBack.SINCE_VERSION)
+  public record GiveBack(long last, int count, long turn) implements Action {
+    public static final int SINCE_VERSION = 7;
+  }
 
   /**
    * Keeps all others off the sequence until it is committed or released.

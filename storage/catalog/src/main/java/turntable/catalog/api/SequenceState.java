@@ -19,6 +19,15 @@ public record SequenceState(long last, boolean called, long increment, long min,
     return Long.compareUnsigned(steps, wanted) >= 0 ? wanted : called ? steps : steps + 1;
   }
 
+  /** As it was before its last so many values were given out. */
+  public SequenceState before(int count) {
+    long first = last - (count - 1) * increment;
+    long room = increment > 0 ? first - min : max - first;
+    return Long.compareUnsigned(room, Math.abs(increment)) >= 0
+        ? at(first - increment, true)
+        : at(first, false);
+  }
+
   /** Once this many values, which must be available, have been given out. */
   public SequenceState after(long count) {
     return count == 0 ? this : at(last + (called ? count : count - 1) * increment, true);

@@ -104,6 +104,7 @@ public final class CatalogState {
         case StateChunk.KeyRun run -> run.writes().forEach(tables.recentKeys()::add);
         case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
         case StateChunk.SequenceRun run -> run.sequences().forEach(sequences::put);
+        case StateChunk.TurnRun run -> run.turns().forEach(sequences::put);
         case StateChunk.OriginRun run -> run.origins().forEach(sequences::put);
         case StateChunk.AlterationRun run -> run.counts().forEach(sequences::put);
       }
@@ -426,6 +427,7 @@ public final class CatalogState {
   private SequenceReply use(SequenceRequest request, boolean counting) {
     return sequences.apply(
         request,
+        edition().version(),
         counting,
         counters.getOrDefault(request.id(), 0L),
         (id, action) ->
@@ -598,6 +600,7 @@ public final class CatalogState {
     copy.addRuns(ids.runs(), StateChunk.OutcomeRun::new);
     copy.add(sequences.counts(), StateChunk.AlterationRun::new);
     copy.add(sequences.origins(), StateChunk.OriginRun::new);
+    copy.add(sequences.turns(), StateChunk.TurnRun::new);
     copy.add(sequences.all(), StateChunk.SequenceRun::new);
     copy.add(tables.all(), StateChunk.TableRun::new);
     past.addTo(copy);

@@ -29,6 +29,9 @@ final class Sequences {
   /** The committed alteration that last gave a sequence a state of its own. */
   record Origin(long id, long alteration) {}
 
+  /** How often a sequence may have been moved otherwise than by a draw. */
+  record Turns(long id, long count) {}
+
   /**
    * Stands for the state of a lock, which shares the one beneath it. No sequence has this
    * increment.
@@ -90,6 +93,24 @@ final class Sequences {
   private final IdMap<Count> counts = new IdMap<>(Count::id);
   private final IdMap<Stored> byId = new IdMap<>(Stored::id);
   private final IdMap<Origin> origins = new IdMap<>(Origin::id);
+  private final IdMap<Turns> turns = new IdMap<>(Turns::id);
+
+  Stream<Turns> turns() {
+    return turns.copy().sorted(Comparator.comparingLong(Turns::id));
+  }
+
+  void put(Turns count) {
+    turns.put(count);
+  }
+
+  private long turn(long id) {
+    Turns known = turns.get(id);
+    return 1 + (known == null ? 0 : known.count());
+  }
+
+  private void endTurn(long id) {
+    put(new Turns(id, turn(id)));
+  }
 
   Stream<Origin> origins() {
     return origins.copy().sorted(Comparator.comparingLong(Origin::id));
@@ -132,9 +153,30 @@ final class Sequences {
   /**
    * {@code counted} is the number of values that format version 1 counted for the sequence. {@code
    * once} runs an action unless its id has been seen, and gives the id's outcome. {@code counting}
-   * is as in {@link Command.UseCountedSequence}.
+   * is as in {@link Command.UseCountedSequence}. {@code version} is the cluster's.
    */
   SequenceReply apply(
+      SequenceRequest request,
+      int version,
+      boolean counting,
+      long counted,
+      BiFunction<CommitId, Runnable, Outcome> once) {
+    SequenceReply reply = apply(request, counting, counted, once);
+    if (version < SequenceRequest.GiveBack.SINCE_VERSION
+        || !(reply instanceof SequenceReply.Done done)) {
+      return reply;
+    }
+    if (request.action() instanceof SequenceRequest.SetValue
+        || request.action() instanceof SequenceRequest.Alter
+        || request.action() instanceof SequenceRequest.Release
+        || request.action() instanceof SequenceRequest.GiveBack) {
+      endTurn(request.id());
+    }
+    return new SequenceReply.Done(
+        done.state(), done.drawn(), done.alterations(), done.origin(), turn(request.id()));
+  }
+
+  private SequenceReply apply(
       SequenceRequest request,
       boolean counting,
       long counted,
@@ -188,6 +230,13 @@ final class Sequences {
         put(sequence.with(own, state.after(count)));
         yield done(sequence, own, state.after(count), count);
       }
+      case SequenceRequest.GiveBack(long last, int count, long turn) -> {
+        if (turn != turn(sequence.id()) || !state.equals(state.at(last, true))) {
+          yield new SequenceReply.Moved();
+        }
+        put(sequence.with(own, state.before(count)));
+        yield done(sequence, own, state.before(count), 0);
+      }
       case SequenceRequest.SetValue(CommitId id, long value, boolean called) ->
           once.apply(id, () -> put(sequence.with(own, state.at(value, called))))
                   instanceof Outcome.Committed
@@ -209,7 +258,8 @@ final class Sequences {
   }
 
   private SequenceReply done(Stored sequence, long own, SequenceState state, int drawn) {
-    return new SequenceReply.Done(state, drawn, alterations(sequence.id()), origin(sequence, own));
+    return new SequenceReply.Done(
+        state, drawn, alterations(sequence.id()), origin(sequence, own), 0);
   }
 
   private void hold(Stored sequence, Altered next, boolean counting) {
@@ -284,6 +334,7 @@ final class Sequences {
   void forgetDroppedBefore(long horizon) {
     byId.removeIf(sequence -> sequence.droppedAt() != 0 && sequence.droppedAt() < horizon);
     counts.removeIf(count -> !byId.contains(count.id()));
+    turns.removeIf(count -> !byId.contains(count.id()));
     origins.removeIf(origin -> !byId.contains(origin.id()));
   }
 }

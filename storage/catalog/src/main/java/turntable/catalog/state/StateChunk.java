@@ -10,6 +10,7 @@ import turntable.catalog.api.Edition;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;
+import turntable.catalog.api.SequenceRequest;
 import turntable.net.Versions;
 import turntable.net.codec.Since;
 
@@ -63,6 +64,9 @@ public sealed interface StateChunk {
   }
 
   record OriginRun(List<Sequences.Origin> origins) implements StateChunk {}
+
+  @Since(SequenceRequest.GiveBack.SINCE_VERSION)
+  record TurnRun(List<Sequences.Turns> turns) implements StateChunk {}
 
   /** A snapshot holds no announcement, but says up to where one may be missing. */
   @Since(5)

@@ -86,6 +86,44 @@ class SequencesTest {
     assertThat(next(0)).isEqualTo(520);
   }
 
+  private SequenceReply.Done draw(int count) {
+    return (SequenceReply.Done) use(0, new SequenceRequest.Draw(count));
+  }
+
+  private static SequenceRequest.GiveBack lastOf(SequenceReply.Done drawn, int count) {
+    return new SequenceRequest.GiveBack(drawn.state().last(), count, drawn.turn());
+  }
+
+  @Test
+  void valuesAreGivenBackOnlyOnceAndOnlyIfNothingHasMovedTheSequence() {
+    assertThat(draw(1).turn()).as("before the version that counts turns").isZero();
+    apply(new Command.RaiseVersion(SequenceRequest.GiveBack.SINCE_VERSION));
+
+    SequenceRequest.GiveBack repeated = lastOf(draw(5), 3);
+    use(0, repeated);
+    assertThat(draw(3).state().last()).isEqualTo(repeated.last());
+    use(0, repeated);
+    assertThat(next(0)).isEqualTo(160);
+
+    SequenceRequest.GiveBack overtaken = lastOf(draw(2), 2);
+    assertThat(next(0)).isEqualTo(190);
+    use(0, overtaken);
+    assertThat(next(0)).isEqualTo(200);
+
+    SequenceRequest.GiveBack set = lastOf(draw(2), 2);
+    use(0, new SequenceRequest.SetValue(new CommitId(state.position(), 1), set.last(), true));
+    use(0, set);
+    assertThat(next(0)).isEqualTo(230);
+  }
+
+  @Test
+  void aSequenceCanGetItsLeastValueBack() {
+    apply(new Command.RaiseVersion(SequenceRequest.GiveBack.SINCE_VERSION));
+    use(0, new SequenceRequest.SetValue(new CommitId(state.position(), 1), 1, false));
+    use(0, lastOf(draw(4), 4));
+    assertThat(next(0)).isEqualTo(1);
+  }
+
   @Test
   void anAlterationThatIsSentTwiceCommitsWhatItDrew() {
     SequenceRequest.Alter restart = new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 7L, null);

@@ -62,8 +62,7 @@ public final class SortingWriter implements ChangeWriter {
   private final LotMemory lots = new LotMemory();
   private ChunkBuilder buffer;
   private long bufferBytes;
-  private long duplicateId;
-  private Object[] duplicateKey = {};
+  private @Nullable Duplicate firstDuplicate;
   private volatile boolean distinct;
   private RunWriter run;
   private Object @Nullable [] lastKey;
@@ -86,6 +85,13 @@ public final class SortingWriter implements ChangeWriter {
       KeyLimit.check(rows, projection.schema());
     }
     Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
+    requireNoDuplicate();
+  }
+
+  private void requireNoDuplicate() {
+    if (firstDuplicate != null) {
+      throw duplicate(firstDuplicate.key().toArray());
+    }
   }
 
   /** A delete is only ever asked which keys it freed, so its other values would be dead weight. */
@@ -169,23 +175,21 @@ public final class SortingWriter implements ChangeWriter {
   }
 
   private boolean secondWins(Chunk first, int firstRow, Chunk second, int secondRow) {
-    if (!first.isDelete(firstRow) && !second.isDelete(secondRow)) {
-      duplicateId =
-          Math.max(projection.row(first, firstRow).id(), projection.row(second, secondRow).id());
-      duplicateKey = order.key(second, secondRow);
-      throw duplicate(duplicateKey);
+    if (first.isDelete(firstRow) || second.isDelete(secondRow)) {
+      return first.isDelete(firstRow);
     }
-    return first.isDelete(firstRow);
+    long firstId = projection.row(first, firstRow).id();
+    long secondId = projection.row(second, secondRow).id();
+    long later = Math.max(firstId, secondId);
+    if (firstDuplicate == null || later < firstDuplicate.id()) {
+      firstDuplicate = new Duplicate(later, List.of(order.key(second, secondRow)));
+    }
+    return secondId < firstId;
   }
 
   @Override
-  public long duplicateId() {
-    return duplicateId;
-  }
-
-  @Override
-  public Object[] duplicateKey() {
-    return duplicateKey;
+  public @Nullable Duplicate firstDuplicate() {
+    return firstDuplicate;
   }
 
   @Override
@@ -217,6 +221,13 @@ public final class SortingWriter implements ChangeWriter {
 
   @Override
   public Change finish() {
+    Change change = finishWithoutDuplicates();
+    requireNoDuplicate();
+    return change;
+  }
+
+  @Override
+  public Change finishWithoutDuplicates() {
     if (lastKey == null
         && buffer.size() <= settings.inlineRows()
         && bufferBytes <= settings.inlineBytes()) {

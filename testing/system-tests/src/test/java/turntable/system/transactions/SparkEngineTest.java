@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
@@ -284,7 +283,6 @@ class SparkEngineTest {
   }
 
   @Test
-  @ExpectedToFail(value = "drawn-rows-before-error", withExceptions = AssertionError.class)
   void storedCodeGetsTheValuesDrawnBeforeABadRow() {
     one.must(
         "CREATE SEQUENCE s",

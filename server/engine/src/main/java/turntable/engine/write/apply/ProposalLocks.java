@@ -48,11 +48,18 @@ final class ProposalLocks {
   /** By id, the locked state of each row that is not as it was read. Null for one that is gone. */
   private final Map<Long, @Nullable Row> stale = new HashMap<>();
 
+  /** See {@link turntable.engineapi.Request.Page}. */
+  private final Set<Long> forUpdate;
+
   ProposalLocks(WriteRun run, LockedRows rows, Program.Command command) {
     this.run = run;
     this.layout = run.layout();
     this.rows = rows;
     this.command = command;
+    this.forUpdate =
+        run.request().input() instanceof Draft.Picked picked
+            ? Set.copyOf(picked.page().forUpdate())
+            : Set.of();
   }
 
   /** Returns the proposals as they are to be applied. */
@@ -234,7 +241,10 @@ final class ProposalLocks {
 
   private LockMode modeFor(Proposal proposal) {
     return switch (command.locksOnly() ? Program.Action.LOCK : proposal.action()) {
-      case LOCK -> announcesNewKey(proposal) ? LockMode.FOR_UPDATE : run.strength();
+      case LOCK ->
+          forUpdate.contains(proposal.id()) || announcesNewKey(proposal)
+              ? LockMode.FOR_UPDATE
+              : run.strength();
       case INSERT, DELETE -> LockMode.CHANGE_KEY;
       case PICK -> command == Program.Command.DELETE ? LockMode.CHANGE_KEY : LockMode.CHANGE;
       case UPDATE -> keepsKeys(proposal) ? LockMode.CHANGE : LockMode.CHANGE_KEY;

@@ -74,11 +74,12 @@ public record WriteRun(
         : request.target().head().route().epoch();
   }
 
+  /** Whether a client supplies its rows, as for COPY. They may be in a draft by now. */
   public boolean isSupplied() {
-    return request.input() instanceof EngineProtocol.Supply;
+    return !execution.typesOf(Source.Role.SUPPLIED).isEmpty();
   }
 
-  /** If a client supplies the rows, as for COPY, says which of them broke a constraint. */
+  /** If a client supplies the rows, says which of them broke a constraint. */
   public SqlException blame(SqlException error, long row) {
     return isSupplied() && error.state().code().startsWith("23")
         ? EngineProtocol.Supply.blame(error, row)

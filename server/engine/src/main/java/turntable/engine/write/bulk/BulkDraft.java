@@ -2,10 +2,13 @@ package turntable.engine.write.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,7 +29,6 @@ import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
 import turntable.sql.type.SqlType;
 import turntable.table.Change;
@@ -55,6 +57,12 @@ public final class BulkDraft implements AutoCloseable {
   /** A filter takes two bytes for each key, and the filters may have a tenth of the heap. */
   private static final int HEAP_BYTES_PER_KEY = 20;
 
+  /** PostgreSQL's COPY tests the checks of so many rows before it looks at their keys. */
+  private static final int COPY_BUFFER_ROWS = 1_000;
+
+  /** An error, and the number of rows before the one that has it. */
+  private record Fault(long row, SqlException error) {}
+
   private final WriteRun run;
   private final Layout layout;
   private final NewestRows newest;
@@ -64,11 +72,12 @@ public final class BulkDraft implements AutoCloseable {
   /** The rows met so far, if a join can meet one twice. */
   private final @Nullable MetRows met;
 
-  /** For supplied rows: how many came before each run of consecutive ids. */
+  /** For an insert: how many rows came before each run of consecutive ids. */
   private final NavigableMap<Long, Long> rowsBefore = new TreeMap<>();
 
   private boolean sortsStoredValues;
   private long rows;
+  private OptionalLong badRow = OptionalLong.empty();
 
   /** Without {@code locking}, the transaction has the table to itself. */
   public BulkDraft(WriteRun run, @Nullable Locking locking) {
@@ -113,7 +122,35 @@ public final class BulkDraft implements AutoCloseable {
     return rows;
   }
 
-  public void add(Batch proposals) {
+  /** Once an insert has failed at a row, how many come before that. */
+  public OptionalLong badRow() {
+    return badRow;
+  }
+
+  /** How many rows PostgreSQL's COPY has read when it finds that this one's key is taken. */
+  public static long endOfCopyBuffer(long row) {
+    return (row / COPY_BUFFER_ROWS + 1) * COPY_BUFFER_ROWS;
+  }
+
+  public Change writeAll(List<Batch> first, BatchStream rest) {
+    first.forEach(this::add);
+    for (Batch batch; (batch = next(rest)) != null; ) {
+      add(batch);
+    }
+    return finish();
+  }
+
+  private @Nullable Batch next(BatchStream changes) {
+    try {
+      return changes.next();
+    } catch (SqlException error) {
+      throw inserts() && error.code().matches("2[123]...")
+          ? firstOf(new Fault(rows, error), null)
+          : error;
+    }
+  }
+
+  private void add(Batch proposals) {
     run.job().checkCancelled();
     Batch batch = met == null ? proposals : firstMeetings(proposals, met);
     if (batch.size() == 0) {
@@ -125,22 +162,73 @@ public final class BulkDraft implements AutoCloseable {
             layout,
             inserts() ? newIds(batch.size()) : batch.columns()[Proposal.ID],
             run.stamp());
+    if (inserts()) {
+      insert(changedOf(batch, layout), fields);
+      return;
+    }
     boolean deletes = run.program().command() == Program.Command.DELETE;
     if (!deletes) {
+      // A changed key may be taken, which would come before a later row's check.
+      requireSameKeys(batch, fields);
       Constraints.check(run, changedOf(batch, layout), rows);
-      if (inserts()) {
-        sortsStoredValues |= rows > MAX_ROWS_LOOKED_UP && outgrowsCache() && !isBehind();
-        requireVacant(fields);
-      } else {
-        requireSameKeys(batch, fields);
+    }
+    writer.add(fields, deletes);
+    rows += batch.size();
+  }
+
+  private void insert(Batch changed, Batch fields) {
+    sortsStoredValues |= rows > MAX_ROWS_LOOKED_UP && outgrowsCache() && !isBehind();
+    try {
+      Constraints.check(run, changed, rows);
+      requireVacant(fields);
+    } catch (SqlException error) {
+      throw error.code().matches("2[123]...") ? firstAmong(changed, fields, error) : error;
+    }
+    UniqueKeys.addDespiteDuplicates(writer, fields);
+    rows += fields.size();
+    if (writer.firstDuplicate() != null) {
+      throw firstOf(null, null);
+    }
+  }
+
+  /** Takes the rows of a batch that has failed one by one, up to the first that fails a check. */
+  private SqlException firstAmong(Batch changed, Batch fields, SqlException ofBatch) {
+    Fault taken = null;
+    for (int i = 0; i < fields.size(); i++, rows++) {
+      try {
+        Constraints.check(run, Batches.slice(changed, i, 1), rows);
+      } catch (SqlException error) {
+        return firstOf(new Fault(rows, error), taken);
+      }
+      if (taken == null) {
+        try {
+          requireVacant(Batches.slice(fields, i, 1));
+          UniqueKeys.addDespiteDuplicates(writer, Batches.slice(fields, i, 1));
+        } catch (SqlException error) {
+          taken = new Fault(rows, error);
+        }
       }
     }
-    try {
-      writer.add(fields, deletes);
-    } catch (SqlException error) {
-      throw blameDuplicate(error, writer, RowKey.PRIMARY);
-    }
-    rows += batch.size();
+    return taken == null ? ofBatch : firstOf(null, taken);
+  }
+
+  /**
+   * The error of the first row that fails. The rows that were written before a failed check, or
+   * before one with a stored row's key, may have a duplicate among themselves.
+   */
+  private SqlException firstOf(@Nullable Fault check, @Nullable Fault taken) {
+    boolean hasKeys = layout.hasPrimaryKey() || layout.constraints() > 1;
+    Fault own = hasKeys ? firstDuplicateIn(writer.finishWithoutDuplicates()) : null;
+    Fault key = own != null ? own : taken;
+    boolean keyFirst =
+        key != null
+            && (check == null || !run.isSupplied() || endOfCopyBuffer(key.row()) <= check.row());
+    return blame(requireNonNull(keyFirst ? key : check));
+  }
+
+  private SqlException blame(Fault fault) {
+    badRow = OptionalLong.of(fault.row());
+    return run.blame(fault.error(), fault.row());
   }
 
   /** The new rows, laid out as a snapshot's fields. */
@@ -183,7 +271,7 @@ public final class BulkDraft implements AutoCloseable {
 
   private Vector newIds(int count) {
     long first = run.services().ids().range(count);
-    if (run.isSupplied() && (rowsBefore.isEmpty() || numberOf(first) != rows)) {
+    if (rowsBefore.isEmpty() || numberOf(first) != rows) {
       rowsBefore.put(first, rows);
     }
     return new Vector.Longs(LongStream.range(first, first + count).toArray(), null, count);
@@ -192,18 +280,6 @@ public final class BulkDraft implements AutoCloseable {
   private long numberOf(long id) {
     var start = requireNonNull(rowsBefore.floorEntry(id));
     return start.getValue() + id - start.getKey();
-  }
-
-  private SqlException blame(SqlException error, long id) {
-    return rowsBefore.isEmpty() ? error : run.blame(error, numberOf(id));
-  }
-
-  private SqlException blameDuplicate(SqlException error, ChangeWriter sorter, int constraint) {
-    return error.state() == SqlState.UNIQUE_VIOLATION
-        ? blame(
-            Constraints.duplicate(run, layout.key(constraint, List.of(sorter.duplicateKey()))),
-            sorter.duplicateId())
-        : error;
   }
 
   private boolean outgrowsCache() {
@@ -225,7 +301,7 @@ public final class BulkDraft implements AutoCloseable {
         if ((key.primary() ? layout.hasPrimaryKey() : !sortsStoredValues)
             && key.findIn(run.view().own()) != null) {
           if (newest.isTaken(key, true)) {
-            throw blame(Constraints.duplicate(run, key), row.id());
+            throw run.blame(Constraints.duplicate(run, key), numberOf(row.id()));
           }
           run.noteFreedKey();
         }
@@ -248,29 +324,41 @@ public final class BulkDraft implements AutoCloseable {
     }
   }
 
-  public Change finish() {
-    Change change;
-    try {
-      change = writer.finish();
-    } catch (SqlException error) {
-      throw blameDuplicate(error, writer, RowKey.PRIMARY);
+  private Change finish() {
+    if (!inserts()) {
+      return writer.finish();
     }
-    if (inserts()
-        && layout.constraints() > 1
-        && (sortsStoredValues || !writer.isSurelyDistinct())) {
-      try {
-        requireDistinct(change);
-      } catch (SqlException error) {
-        if (!sortsStoredValues || error.state() != SqlState.UNIQUE_VIOLATION) {
-          throw error;
-        }
+    Change change = writer.finishWithoutDuplicates();
+    Fault duplicate = firstDuplicateIn(change);
+    if (duplicate != null) {
+      throw blame(duplicate);
+    }
+    return change;
+  }
+
+  private @Nullable Fault firstDuplicateIn(Change change) {
+    List<UniqueKeys.Clash> clashes = new ArrayList<>();
+    ChangeWriter.Duplicate primary = writer.firstDuplicate();
+    if (primary != null) {
+      clashes.add(new UniqueKeys.Clash(RowKey.PRIMARY, primary));
+    }
+    if (layout.constraints() > 1 && (sortsStoredValues || !writer.isSurelyDistinct())) {
+      List<UniqueKeys.Clash> unique = clashesIn(change);
+      if (sortsStoredValues && !unique.isEmpty()) {
         // The stored row may have lost the value since the snapshot. Only a look-up can tell.
         sortsStoredValues = false;
         forEachBatch(change, this::requireVacant);
-        requireDistinct(change);
+        unique = clashesIn(change);
       }
+      clashes.addAll(unique);
     }
-    return change;
+    return clashes.stream()
+        .map(clash ->
+            new Fault(
+                numberOf(clash.row().id()),
+                Constraints.duplicate(run, layout.key(clash.constraint(), clash.row().key()))))
+        .min(Comparator.comparingLong(Fault::row))
+        .orElse(null);
   }
 
   private void forEachBatch(Change change, Consumer<Batch> visitor) {
@@ -284,13 +372,13 @@ public final class BulkDraft implements AutoCloseable {
   }
 
   /** The ChangeWriter checks only the primary key exactly. */
-  private void requireDistinct(Change change) {
-    try (UniqueKeys keys = new UniqueKeys(run, this::blameDuplicate)) {
+  private List<UniqueKeys.Clash> clashesIn(Change change) {
+    try (UniqueKeys keys = new UniqueKeys(run)) {
       if (sortsStoredValues) {
         keys.addStored(run.view().own(), run.job());
       }
       forEachBatch(change, keys::add);
-      keys.requireDistinct();
+      return keys.finish();
     }
   }
 

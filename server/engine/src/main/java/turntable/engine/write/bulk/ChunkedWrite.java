@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.PlannedQuery;
@@ -21,6 +22,7 @@ import turntable.engine.write.table.Locking;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.BulkWrite;
 import turntable.engineapi.Draft;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
@@ -29,6 +31,7 @@ import turntable.engineapi.StagedPart;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Program;
 import turntable.table.Change;
@@ -199,7 +202,13 @@ public final class ChunkedWrite {
         run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
     waiting.clear();
     RowWrite write = new RowWrite(chunk, rows);
-    finish(rows, write, run.returned(rows.unlessFailing(() -> write.apply(proposals))), last);
+    try {
+      finish(rows, write, run.returned(rows.unlessFailing(() -> write.apply(proposals))), last);
+    } catch (SqlException error) {
+      OptionalLong inChunk = EngineProtocol.Supply.blamed(error);
+      // A supplied row is inserted, so the rows of the finished chunks have all been added.
+      throw inChunk.isEmpty() ? error : run.blame(error, rowDelta + inChunk.getAsLong());
+    }
   }
 
   private void finish(LockedRows rows, RowWrite write, List<Batch> answer, boolean last) {

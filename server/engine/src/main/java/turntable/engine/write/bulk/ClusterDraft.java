@@ -41,8 +41,7 @@ public sealed interface ClusterDraft {
       }
       case BatchCall.Doubted(var rows) -> {
         try (BulkDraft trial = requireNonNull(drafts).get()) {
-          rows.forEach(trial::add);
-          trial.finish();
+          var _ = trial.writeAll(rows, () -> null);
         }
       }
     }

@@ -13,6 +13,7 @@ import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.table.ChangeWriter;
@@ -23,19 +24,15 @@ import turntable.table.Snapshot;
  * are sorted as if they were the primary key of a table of their own, whose files nothing commits.
  */
 final class UniqueKeys implements AutoCloseable {
-  interface Blame {
-    SqlException apply(SqlException error, ChangeWriter sorter, int constraint);
-  }
+  /** A row that breaks a key. */
+  record Clash(int constraint, ChangeWriter.Duplicate row) {}
 
   private record Sorter(int constraint, ChangeWriter writer) {}
 
   private final Layout layout;
   private final List<Sorter> sorters = new ArrayList<>();
-  private final Blame blame;
 
-  /** {@code blame} adds to a writer's error which row it is about. */
-  UniqueKeys(WriteRun run, Blame blame) {
-    this.blame = blame;
+  UniqueKeys(WriteRun run) {
     layout = run.layout();
     Snapshot target = run.view().own();
     Definition.Table table = target.definition();
@@ -67,14 +64,19 @@ final class UniqueKeys implements AutoCloseable {
 
   private void add(Sorter sorter, Batch keys) {
     int[] whole = IntStream.range(0, keys.size()).filter(row -> hasNoNull(keys, row)).toArray();
+    addDespiteDuplicates(
+        sorter.writer(),
+        whole.length == keys.size() ? keys : Batches.gather(keys, whole, whole.length));
+  }
+
+  /** The first duplicate may be among rows that the writer has yet to compare. */
+  static void addDespiteDuplicates(ChangeWriter writer, Batch rows) {
     try {
-      sorter
-          .writer()
-          .add(
-              whole.length == keys.size() ? keys : Batches.gather(keys, whole, whole.length),
-              false);
+      writer.add(rows, false);
     } catch (SqlException error) {
-      throw blame.apply(error, sorter.writer(), sorter.constraint());
+      if (error.state() != SqlState.UNIQUE_VIOLATION) {
+        throw error;
+      }
     }
   }
 
@@ -113,14 +115,17 @@ final class UniqueKeys implements AutoCloseable {
     return true;
   }
 
-  void requireDistinct() {
+  /** The first row that breaks each key, if any does. */
+  List<Clash> finish() {
+    List<Clash> clashes = new ArrayList<>();
     for (Sorter sorter : sorters) {
-      try {
-        sorter.writer().finish();
-      } catch (SqlException error) {
-        throw blame.apply(error, sorter.writer(), sorter.constraint());
+      var _ = sorter.writer().finishWithoutDuplicates();
+      ChangeWriter.Duplicate first = sorter.writer().firstDuplicate();
+      if (first != null) {
+        clashes.add(new Clash(sorter.constraint(), first));
       }
     }
+    return clashes;
   }
 
   @Override

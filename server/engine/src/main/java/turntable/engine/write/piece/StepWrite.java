@@ -70,8 +70,9 @@ record StepWrite(
               log);
       LockedRows rows = LockedRows.over(run, finder);
       RowWrite write = new RowWrite(run, rows);
+      List<Proposal> proposals = List.of();
       try {
-        List<Proposal> proposals = run.proposals(run.open());
+        proposals = run.proposals(run.open());
         if (proposals.size() > Changes.MAX_LISTED_ROWS) {
           throw AgainException.stepByStep();
         }
@@ -79,6 +80,10 @@ record StepWrite(
         return new StepWrite(
             write.count(), returned, rows.effect(), run.operation(), log.reports());
       } catch (SqlException error) {
+        if (program.changes().draws() && proposals.size() != 1) {
+          // It may have drawn for rows after the bad one.
+          throw AgainException.stepByStep();
+        }
         // PostgreSQL might have waited for one of these rows, and then found no error.
         rows.taken().forEach(table::doubtUnlessFree);
         throw error;

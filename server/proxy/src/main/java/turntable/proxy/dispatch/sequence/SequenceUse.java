@@ -31,6 +31,7 @@ import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.sql.type.DrawLog;
 import turntable.sql.type.SequenceRef;
 
 /**
@@ -52,6 +53,7 @@ public final class SequenceUse {
   private final SequenceWait wait;
   private final RetryBudget budget = RetryBudget.current();
   private long requests;
+  private @Nullable DrawLog log;
   private volatile @Nullable SequencePlace place;
   private volatile @Nullable SequenceCache cache;
 
@@ -153,6 +155,18 @@ public final class SequenceUse {
             Stream.of(links.self()),
             links.catalog().fleet().withRole(Member.Role.PROXY).stream().map(Member::address))
         .distinct();
+  }
+
+  /** What the transaction has drawn since this was first asked for. For the session's thread. */
+  public DrawLog log() {
+    if (log == null) {
+      log = new DrawLog();
+    }
+    return log;
+  }
+
+  public boolean hasLog() {
+    return log != null;
   }
 
   public boolean hasUsed(long sequenceId) {

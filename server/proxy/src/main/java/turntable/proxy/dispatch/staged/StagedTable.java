@@ -266,6 +266,11 @@ public final class StagedTable {
     return copies.contains(id) ? id : 0;
   }
 
+  /** By the statements that have added more than they removed, since it was last emptied. */
+  public long addedRows() {
+    return parts.stream().skip(firstVisible).mapToLong(part -> Math.max(0, part.rowDelta())).sum();
+  }
+
   public boolean changesRows() {
     return parts.stream().anyMatch(part -> part.kind() != StagedPart.Kind.LOCKS);
   }

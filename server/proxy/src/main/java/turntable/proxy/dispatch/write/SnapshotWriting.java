@@ -41,7 +41,7 @@ final class SnapshotWriting {
   /** The step that made the draft. Later ones lock its rows. */
   private int draftStep;
 
-  /** The sequence values that attempts without effect have drawn. */
+  /** The sequence values that attempts without effect have drawn, or else those of the draft. */
   private List<Reply.Spare> spare = List.of();
 
   SnapshotWriting(Writing write, Request.Mode mode, Input input) {
@@ -91,7 +91,12 @@ final class SnapshotWriting {
         supplies.stop();
       }
     }
-    spare = reply instanceof Reply.Again ? attempt.spareAfter(spare) : List.of();
+    if (!(input instanceof Draft)) {
+      spare =
+          reply instanceof Reply.Again || reply instanceof Reply.Drafted
+              ? attempt.spareAfter(spare)
+              : List.of();
+    }
     switch (reply) {
       case Reply.Written written -> {
         write
@@ -141,7 +146,8 @@ final class SnapshotWriting {
               indexes,
               overtaken,
               draft,
-              soFar == null ? BulkWrite.Progress.NONE : soFar.progress());
+              soFar == null ? BulkWrite.Progress.NONE : soFar.progress(),
+              spare);
     };
   }
 
