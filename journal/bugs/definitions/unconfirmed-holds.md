@@ -15,7 +15,7 @@ That is one log entry a sequence, so the check at the start of a schema change l
 Having the rival take a lock and commit a trace first would cost the holder nothing. It was not built, since every draw behind a dead proxy would then need the advisory table's writer.
 
 **Cost.** The catalog does not record which keys a commit held. So after a failure of that writer, any other commit of a definition refuses an open schema change, even one of another name, and can end a session that has not confirmed its advisory locks since. A forced flip of the table refuses them too.
-Once the advisory table exists, a schema change needs a running node of either engine.
+At first a schema change waited for an engine to grant its locks, which broke `CREATE USER` in a cluster with none. Now it goes on under a tenure of its own, which the catalog treats as a rival of every other.
 `RenameRacesTest` had used a forced flip to commit two holders side by side. It now expects the first to be refused.
 
 **Left.** Proxies of a4f7e0ac leave no trace, so the promise holds once all are upgraded. A lone statement takes no lock while the advisory table does not exist, so one that is under way as a cluster's first lock is taken is held off only by the catalog's check of the name.

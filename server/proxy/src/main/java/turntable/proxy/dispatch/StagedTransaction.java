@@ -405,8 +405,13 @@ public final class StagedTransaction implements Transaction {
       boolean nowait,
       @Nullable ReadPoint known,
       Cancellation cancellation) {
-    LockRequest.Granted granted =
-        requireNonNull(request(requestFor(key, mode, nowait, false), known, cancellation));
+    LockRequest.Granted granted = request(requestFor(key, mode, nowait, true), known, cancellation);
+    if (granted == null) {
+      ReadPoint point = known != null ? known : readPoint(new long[] {key.table().id()});
+      work.claimUngranted(
+          requireNonNull(point.tables().get(key.table().id())), point.position(), links.newId());
+      return;
+    }
     work.noteKeeper(key.table().id());
     stage(granted.target(), granted.definition(), granted.lock(), granted.writer());
     if (mode.onlyReads()) {

@@ -64,7 +64,8 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
 
   /**
    * Locks a name, or an entry that is no table. Read points and the commit confirm it as they do a
-   * table's lock, but it counts for neither {@link #holds} nor {@link #heldExclusively}.
+   * table's lock, but it counts for neither {@link #holds} nor {@link #heldExclusively}. If no
+   * engine runs, it keeps no one waiting, but rivals still cannot both commit.
    *
    * @param known a read point of the statement, if it has one
    */

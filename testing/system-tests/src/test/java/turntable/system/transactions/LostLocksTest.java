@@ -1,6 +1,7 @@
 package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static turntable.system.Polling.until;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -25,6 +26,8 @@ import turntable.system.simulation.InVirtualTime;
 @InVirtualTime
 class LostLocksTest {
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
+
+  private static final String ENGINES = "SELECT count(*) FROM turntable.nodes WHERE role";
 
   private EmbeddedCluster cluster;
   private Client one;
@@ -144,6 +147,8 @@ class LostLocksTest {
     one.must("INSERT INTO turn VALUES (1)");
     ENGINE_A.forEach(cluster::stop);
     try {
+      // The holder asks for its locks again once its proxy has heard of the failure.
+      until(() -> one.must(ENGINES + " = 'engine-a'").equals("0"));
       one.must("SELECT count(*) FROM c");
       assertThat(two.run("SET lock_timeout = 200; CREATE TABLE turn (id int)"))
           .isEqualTo("error 55P03");
@@ -153,6 +158,24 @@ class LostLocksTest {
     one.must("COMMIT");
     two.must("ALTER TABLE pg_advisory.locks SET ENGINE a");
     assertThat(two.must("TABLE turn")).isEqualTo("1");
+  }
+
+  @Test
+  void withNoEngineDefinitionsCommitButNotTwoHoldersOfAName() {
+    List<String> engines = List.of("engine-a-1", "engine-a-2", "engine-b-1", "engine-b-2");
+    one.must("BEGIN", "CREATE ROLE turn", "ROLLBACK");
+    engines.forEach(cluster::stop);
+    try {
+      for (Client client : List.of(one, two)) {
+        until(() -> client.must(ENGINES + " LIKE 'engine%'").equals("0"));
+        client.must("BEGIN", "CREATE ROLE turn", "DROP ROLE turn");
+      }
+      two.must("COMMIT");
+      assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    } finally {
+      engines.forEach(cluster::start);
+    }
+    two.must("ALTER TABLE pg_advisory.locks SET ENGINE a");
   }
 
   /** A reader's lock is at an engine only once another has wanted it. */

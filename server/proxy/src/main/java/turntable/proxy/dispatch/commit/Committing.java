@@ -150,9 +150,11 @@ public final class Committing {
                 .toList());
     NamedLocks guard = work.guard();
     List<LockTrace> traces =
-        Stream.concat(
+        Stream.of(
                 locked.stream().map(StagedTable::trace),
-                guard == null ? Stream.empty() : guard.traces().stream())
+                Stream.ofNullable(work.ungranted()),
+                guard == null ? Stream.<LockTrace>empty() : guard.traces().stream())
+            .flatMap(each -> each)
             .toList();
     try {
       return links.submit(

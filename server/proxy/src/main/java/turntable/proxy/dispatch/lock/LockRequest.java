@@ -26,7 +26,7 @@ import turntable.sql.schema.Definition;
  * Gets a transaction one lock, through flips and failures.
  *
  * @param definition the table's, as committed
- * @param loose whether the transaction can do without it, and reads no rows as of its grant
+ * @param loose whether the caller can go on without it, and reads no rows as of its grant
  */
 public record LockRequest(
     Links links,

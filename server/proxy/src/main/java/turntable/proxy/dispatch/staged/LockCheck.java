@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -14,6 +15,7 @@ import turntable.engineapi.Tenures;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.HeldLocks;
+import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.sql.schema.Definition;
@@ -49,6 +51,15 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
     if (guard != null) {
       guard.confirm(budget);
     }
+    LockTrace claim = work.ungranted();
+    if (claim != null
+        && links
+            .readPoint(new long[] {ReadPoint.withLocks(claim.tableId())}, budget)
+            .locksOf(claim.tableId())
+            .any()
+            .otherAfter(claim.tenure(), claim.since())) {
+      throw new LockLostException();
+    }
     return point;
   }
 
@@ -63,6 +74,7 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
     long now = System.nanoTime();
     return shown != null
         && work.guard() == null
+        && work.ungranted() == null
         && work.heldSequences().isEmpty()
         && work.watched().stream()
             .allMatch(table -> {

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.Route;
@@ -75,6 +76,7 @@ public final class StagedWork {
   /** The table whose keys are the locks of all that is no table, once it has locked one. */
   private long keeperId;
 
+  private @Nullable LockTrace ungranted;
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
   private @Nullable Tenures tenures;
@@ -186,6 +188,23 @@ public final class StagedWork {
     keeperId = tableId;
   }
 
+  /**
+   * Stands for a lock that no engine was there to grant. It has a tenure of its own, below those of
+   * writers, so this commit and any other with a lock of that table are rivals, and the later is
+   * refused.
+   */
+  public void claimUngranted(TableHead table, long since, long uniqueId) {
+    if (ungranted == null) {
+      ungranted =
+          new LockTrace(
+              table.id(), table.definedAt(), table.route().epoch(), -1 - uniqueId, since, true);
+    }
+  }
+
+  public @Nullable LockTrace ungranted() {
+    return ungranted;
+  }
+
   boolean isKeeper(StagedTable table) {
     return table.id() == keeperId;
   }
@@ -246,7 +265,7 @@ public final class StagedWork {
   }
 
   public boolean watchesLocks() {
-    return !watched.isEmpty() || guard() != null || !heldSequences().isEmpty();
+    return !watched.isEmpty() || guard() != null || ungranted != null || !heldSequences().isEmpty();
   }
 
   /** The locked tables that each statement must check. */
