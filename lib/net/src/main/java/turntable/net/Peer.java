@@ -7,8 +7,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelProgressiveFuture;
 import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.ConnectException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -94,7 +96,7 @@ final class Peer {
                   ? channel.voidPromise()
                   : watched(channel));
     } else if (proven || unsent.size() >= MAX_UNSENT) {
-      refuse(call, "it is not taking requests");
+      refuse(call, "it is not taking requests", false);
     } else {
       unsent.add(call);
     }
@@ -160,11 +162,14 @@ final class Peer {
           result.isSuccess()
               ? "the connection closed"
               : String.valueOf(result.cause().getMessage());
+      boolean portClosed =
+          result.cause() instanceof ConnectException
+              && !(result.cause() instanceof ConnectTimeoutException);
       opened
           .closeFuture()
           .addListener(_ -> {
             idleCheck.cancel(false);
-            disconnected();
+            disconnected(portClosed);
           });
       if (!result.isSuccess()) {
         var _ = opened.close();
@@ -172,11 +177,11 @@ final class Peer {
     });
   }
 
-  private void disconnected() {
+  private void disconnected(boolean portClosed) {
     channel = null;
     proven = false;
     while (!unsent.isEmpty()) {
-      refuse(unsent.remove(), trouble);
+      refuse(unsent.remove(), trouble, portClosed);
     }
     unanswered.values().forEach(call -> fail(call, Reason.DISCONNECTED, trouble));
 
@@ -196,7 +201,7 @@ final class Peer {
     unsent.removeIf(call -> {
       boolean late = call.deadline().nanoTime() - now <= 0;
       if (late) {
-        refuse(call, "no connection in time");
+        refuse(call, "no connection in time", false);
       }
       return late;
     });
@@ -212,18 +217,23 @@ final class Peer {
     sweepSoon();
   }
 
-  private void refuse(Call<?> call, String why) {
+  private void refuse(Call<?> call, String why, boolean unserved) {
     call.frame().release();
-    fail(call, Reason.NOT_SENT, why);
+    fail(call, Reason.NOT_SENT, why, unserved);
   }
 
   private void fail(Call<?> call, Reason reason, String why) {
+    fail(call, reason, why, false);
+  }
+
+  private void fail(Call<?> call, Reason reason, String why, boolean unserved) {
     if (call.traced() != null) {
       call.traced().failed(address, call.method());
     }
     call.reply()
         .completeExceptionally(
-            new RpcException(reason, call.method().name() + " to " + address + ": " + why));
+            new RpcException(
+                reason, call.method().name() + " to " + address + ": " + why, unserved));
   }
 
   private final class Replies extends SimpleChannelInboundHandler<ByteBuf> {
@@ -247,7 +257,8 @@ final class Peer {
           fail(
               call,
               status == Frames.NOT_SERVED ? Reason.NOT_SENT : Reason.HANDLER_FAILED,
-              TEXT.read(message));
+              TEXT.read(message),
+              status == Frames.NOT_SERVED);
         }
       } catch (RuntimeException e) {
         fail(call, Reason.HANDLER_FAILED, "an unreadable reply: " + e);

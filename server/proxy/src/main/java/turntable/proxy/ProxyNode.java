@@ -5,11 +5,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -49,6 +51,7 @@ import turntable.proxy.plan.ResultCache;
 import turntable.proxy.protocol.Login;
 import turntable.proxy.protocol.Tally;
 import turntable.proxy.session.DatabaseUsers;
+import turntable.proxy.session.OtherProxies;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Sessions;
 import turntable.proxy.session.TemporarySchema;
@@ -84,7 +87,7 @@ public final class ProxyNode implements AutoCloseable {
 
   public ProxyNode(
       Transport transport, EventLoopGroup loops, Catalog catalog, ProxySettings settings) {
-    this(transport, loops, catalog, settings, null, () -> false);
+    this(transport, loops, catalog, settings, null, () -> false, Map::of);
   }
 
   /**
@@ -92,6 +95,7 @@ public final class ProxyNode implements AutoCloseable {
    *
    * @param predecessor the one whose ports it takes over, if any
    * @param hasNamesake whether any of them still runs
+   * @param describedProxies each address that one of the cluster's proxies may have, with its name
    */
   public ProxyNode(
       Transport transport,
@@ -99,7 +103,8 @@ public final class ProxyNode implements AutoCloseable {
       Catalog catalog,
       ProxySettings settings,
       @Nullable Address predecessor,
-      BooleanSupplier hasNamesake) {
+      BooleanSupplier hasNamesake,
+      Supplier<Map<Address, String>> describedProxies) {
     SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
     IdSource ids = new IdSource(catalog);
     Mirror mirror = new Mirror(catalog);
@@ -121,7 +126,9 @@ public final class ProxyNode implements AutoCloseable {
     DriftGuard guard =
         new DriftGuard(
             transport, catalog, dispatcher, quarantines, records, new Rebinding(mirror, system));
-    Sessions sessions = new Sessions(transport, catalog, settings);
+    OtherProxies others =
+        new OtherProxies(transport, catalog, settings.self().address(), describedProxies);
+    Sessions sessions = new Sessions(transport, catalog, settings, others);
     services =
         new Services(
             settings,
@@ -136,7 +143,7 @@ public final class ProxyNode implements AutoCloseable {
             Resources.ofProxy(),
             MemoryAccount.ofHeap(),
             sessions,
-            new Statistics(transport, sessions::askPeers),
+            new Statistics(transport, others::askAll),
             new DatabaseUsers(transport, catalog, mirror, records, settings.self(), hasNamesake),
             Numbers.entryIds(catalog),
             Stream.of(
@@ -163,7 +170,7 @@ public final class ProxyNode implements AutoCloseable {
     new Arrivals(services, listener, login::resume).open(transport);
     Balance.keep(transport, services, departures);
     var _ =
-        services.timer().scheduleWithFixedDelay(sessions::noteFleet, 0, 250, TimeUnit.MILLISECONDS);
+        services.timer().scheduleWithFixedDelay(others::noteFleet, 0, 250, TimeUnit.MILLISECONDS);
     Ports ports = new Ports(transport, listener, predecessor);
     try {
       sqlPort = ports.listen(settings.host(), settings.sqlPort(), false);

@@ -237,7 +237,8 @@ public final class Node implements AutoCloseable {
                                 directory.certificate(), directory.privateKey(), true)
                             : null),
                     namesakes.predecessor(),
-                    namesakes.anyWorks()));
+                    namesakes.anyWorks(),
+                    new DescribedProxies(directory, cluster)));
         if (cluster.endpointHost() != null) {
           proxy.standBehindBalancer();
         }

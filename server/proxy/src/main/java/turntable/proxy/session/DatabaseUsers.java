@@ -205,7 +205,7 @@ public final class DatabaseUsers {
   /** It stays true of the database only while the records under it are as in these entries. */
   DatabaseUse useOf(long database, Entries entries) {
     return RetryBudget.waitFor(
-        deadline -> useOf(database, entries, deadline.atMost(Sessions.MAX_PEER_WAIT)));
+        deadline -> useOf(database, entries, deadline.atMost(OtherProxies.MAX_WAIT)));
   }
 
   private DatabaseUse useOf(long database, Entries entries, Deadline deadline) {

@@ -15,6 +15,8 @@ import turntable.proxy.spi.SessionSequences;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.proxy.statistics.Statistics;
 import turntable.proxy.transaction.PastReading;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Sourced;
@@ -199,9 +201,20 @@ public final class SessionView implements SessionInfo {
   }
 
   @Override
+  public void warn(String message) {
+    session.warn(SqlState.WARNING, message);
+  }
+
+  @Override
   public List<Activity> activity() {
     Rights rights = session.roles().rights(session.transaction().entries());
-    return LockEvents.addTo(session.services().sessions().everywhere(), session.services())
+    List<Activity> known =
+        session
+            .services()
+            .sessions()
+            .everywhere(
+                proxy -> warn("pg_stat_activity is incomplete: " + proxy + " does not answer"));
+    return LockEvents.addTo(known, session.services())
         .map(each ->
             rights.actsAs(each.userId())
                 ? each
@@ -248,7 +261,14 @@ public final class SessionView implements SessionInfo {
       throw Rights.denied(
           "must be an administrator, or a member of the role whose session is signalled");
     }
-    return sessions.signal(new Sessions.Signal(processId, null, terminate));
+    return switch (sessions.signal(new Sessions.Signal(processId, null, terminate))) {
+      case DONE -> true;
+      case NO_SESSION -> false;
+      case UNKNOWN ->
+          throw new SqlException(
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+              "a proxy does not answer, and may yet deliver the signal");
+    };
   }
 
   @Override

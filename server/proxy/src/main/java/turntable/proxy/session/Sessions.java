@@ -10,26 +10,23 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
-import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
-import turntable.net.Address;
-import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
-import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.notify.Feed;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Activity;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.memory.Overdue;
 
 /** This proxy's sessions, and the way to those of the other proxies. Safe for several threads. */
 public final class Sessions {
@@ -54,20 +51,12 @@ public final class Sessions {
   private static final Method<Method.Nothing, Listing> LIST =
       Method.of("proxy.sessions", Method.Nothing.class, Listing.class);
 
-  /** A frozen proxy delays the others' answers by no more than this. */
-  static final Duration MAX_PEER_WAIT = Duration.ofSeconds(2);
-
-  /** Shorter than a dial's own limit, whose end would look like a refusal. */
-  private static final Duration MISSING_PEER_WAIT = Duration.ofMillis(800);
-
   /** Kept back so that an administrator can get into a full proxy. */
   private static final int RESERVED_CONNECTIONS = 3;
 
-  private final Transport transport;
-  private final Catalog catalog;
+  private final OtherProxies others;
   private final Feed feed;
   private final ProxySettings settings;
-  private final RecentProxies recent = new RecentProxies();
   private final Map<Integer, Session> byProcessId = new ConcurrentHashMap<>();
 
   /** Guarded by this. */
@@ -79,9 +68,9 @@ public final class Sessions {
   /** Guarded by this. */
   private boolean leaving;
 
-  public Sessions(Transport transport, Catalog catalog, ProxySettings settings) {
-    this.transport = transport;
-    this.catalog = catalog;
+  public Sessions(
+      Transport transport, Catalog catalog, ProxySettings settings, OtherProxies others) {
+    this.others = others;
     this.feed = new Feed(catalog);
     this.settings = settings;
     transport.serve(
@@ -131,12 +120,12 @@ public final class Sessions {
     }
     try {
       // A session that is moving is at two proxies.
-      Set<Integer> others = new HashSet<>(idsOf(role.id()));
-      askPeers(OF_ROLE, new OfRole(role.id())).stream()
-          .flatMap(Optional::stream)
-          .forEach(found -> others.addAll(found.processIds()));
-      others.remove(session.processId());
-      DatabaseRights.requireRoom(role, others.size());
+      Set<Integer> ids = new HashSet<>(idsOf(role.id()));
+      others
+          .askFleet(OF_ROLE, new OfRole(role.id()))
+          .forEach(found -> ids.addAll(found.processIds()));
+      ids.remove(session.processId());
+      DatabaseRights.requireRoom(role, ids.size());
     } catch (RuntimeException refusal) {
       remove(session, role);
       throw refusal;
@@ -194,65 +183,63 @@ public final class Sessions {
     idsByRole.getOrDefault(role.id(), new HashSet<>()).remove(session.processId());
   }
 
-  public boolean signal(Signal signal) {
+  /** What became of a signal. */
+  public enum Delivery {
+    DONE,
+    NO_SESSION,
+    /** A proxy that is silent may yet deliver it. */
+    UNKNOWN
+  }
+
+  public Delivery signal(Signal signal) {
     Session own = byProcessId.get(signal.processId());
     boolean servedHere = own != null && !own.client().isAwaited();
     boolean found = deliver(signal);
-    return servedHere
-        ? found
-        : askPeers(SIGNAL, signal).stream().flatMap(Optional::stream).anyMatch(Delivered::found)
-            || found
-            // It may have moved here meanwhile.
-            || deliver(signal);
+    if (servedHere) {
+      return found ? Delivery.DONE : Delivery.NO_SESSION;
+    }
+    OtherProxies.Answers<Delivered> answers = others.askAll(SIGNAL, signal, Delivered::found);
+    // It may have moved here meanwhile.
+    if (found || answers.replies().stream().anyMatch(Delivered::found) || deliver(signal)) {
+      return Delivery.DONE;
+    }
+    return answers.silent().isEmpty() ? Delivery.NO_SESSION : Delivery.UNKNOWN;
   }
 
-  List<Activity> everywhere() {
+  /** {@code leftOut} is given the name of each proxy whose sessions may be missing. */
+  List<Activity> everywhere(Consumer<String> leftOut) {
     // A session that is moving is at two proxies.
     Set<Integer> seen = new HashSet<>();
     List<Activity> before = local().toList();
-    List<Optional<Listing>> others = askPeers(LIST, Method.NOTHING);
-    return Stream.of(before.stream(), listed(others), local())
+    OtherProxies.Answers<Listing> answers = others.askAll(LIST, Method.NOTHING, _ -> false);
+    answers.silent().forEach(leftOut);
+    return Stream.of(before.stream(), listed(answers), local())
         .flatMap(some -> some)
         .filter(each -> seen.add(each.processId()))
         .toList();
   }
 
-  /** Null only if each proxy of the last minute has ended, or says that it has no such session. */
+  /** Null only if each proxy has ended, or says that it has no such session. */
   @Nullable Activity find(int processId) {
     Session own = byProcessId.get(processId);
     if (own != null) {
       return own.describe();
     }
-    List<Optional<Listing>> answers = askPeers(LIST, Method.NOTHING);
-    Optional<Activity> found =
-        Stream.concat(listed(answers), local())
-            .filter(each -> each.processId() == processId)
-            .findAny();
-    if (found.isEmpty()
-        && (answers.stream().anyMatch(Optional::isEmpty) || missingProxyMayHave(processId))) {
+    Predicate<Activity> wanted = each -> each.processId() == processId;
+    OtherProxies.Answers<Listing> answers =
+        others.askAll(LIST, Method.NOTHING, reply -> reply.sessions().stream().anyMatch(wanted));
+    Optional<Activity> found = Stream.concat(listed(answers), local()).filter(wanted).findAny();
+    if (found.isEmpty() && !answers.silent().isEmpty()) {
       throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE, "a proxy that may have the session does not answer");
+              SqlState.SERIALIZATION_FAILURE,
+              "a proxy that may have the session does not answer: " + answers.silent().getFirst())
+          .with('H', "If its machine is lost for good, delete the proxy from cluster.json.");
     }
     return found.orElse(null);
   }
 
-  /** To be called several times a second. */
-  public void noteFleet() {
-    recent.missingFrom(catalog.fleet());
-  }
-
-  private boolean missingProxyMayHave(int processId) {
-    return RetryBudget.waitFor(whole -> {
-      Deadline deadline = whole.atMost(MISSING_PEER_WAIT);
-      List<Optional<Listing>> answers =
-          ask(recent.missingFrom(catalog.fleet()).stream(), LIST, Method.NOTHING, deadline);
-      // One that has ended refuses the connection at once.
-      return deadline.passed() || listed(answers).anyMatch(each -> each.processId() == processId);
-    });
-  }
-
-  private static Stream<Activity> listed(List<Optional<Listing>> answers) {
-    return answers.stream().flatMap(Optional::stream).flatMap(each -> each.sessions().stream());
+  private static Stream<Activity> listed(OtherProxies.Answers<Listing> answers) {
+    return answers.replies().stream().flatMap(each -> each.sessions().stream());
   }
 
   public Stream<Activity> local() {
@@ -270,28 +257,5 @@ public final class Sessions {
       session.cancel("user request");
     }
     return true;
-  }
-
-  /** The other proxies' answers, each empty if none came. */
-  public <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request) {
-    return RetryBudget.waitFor(deadline ->
-        ask(
-            catalog.fleet().withRole(Member.Role.PROXY).stream().map(Member::address),
-            method,
-            request,
-            deadline.atMost(MAX_PEER_WAIT)));
-  }
-
-  private <Q, R> List<Optional<R>> ask(
-      Stream<Address> proxies, Method<Q, R> method, Q request, Deadline deadline) {
-    List<CompletableFuture<Optional<R>>> calls =
-        proxies
-            .filter(peer -> !peer.equals(settings.self().address()))
-            .map(peer ->
-                transport
-                    .call(peer, method, request, deadline)
-                    .handle((reply, _) -> Optional.ofNullable(reply)))
-            .toList();
-    return calls.stream().map(Overdue::await).toList();
   }
 }

@@ -117,6 +117,9 @@ public interface SessionInfo {
 
   Statistics statistics();
 
+  /** Sends the client a WARNING. */
+  void warn(String message);
+
   /** A drop that relies on the answer must also drop the records under the database's entry. */
   DatabaseUse useOf(long databaseId);
 

@@ -79,11 +79,13 @@ public final class Statistics {
   }
 
   /** The sum over every proxy that answers. */
-  public List<Usage> everywhere() {
+  public List<Usage> everywhere(Runnable ifIncomplete) {
+    List<Optional<Listing>> others = peers.ask(LIST, Method.NOTHING);
+    if (others.contains(Optional.empty())) {
+      ifIncomplete.run();
+    }
     return Usage.merge(
-        Stream.concat(
-                peers.ask(LIST, Method.NOTHING).stream().flatMap(Optional::stream),
-                Stream.of(local()))
+        Stream.concat(others.stream().flatMap(Optional::stream), Stream.of(local()))
             .flatMap(listing -> listing.all().stream())
             .toList());
   }

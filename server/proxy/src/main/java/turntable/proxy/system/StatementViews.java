@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
+import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.statistics.Timings;
 import turntable.proxy.statistics.Usage;
 
@@ -53,8 +54,13 @@ final class StatementViews {
 
   private static Stream<Counted> counted(
       Directory directory, BiFunction<Usage, Directory, Map<String, Timings>> parts) {
-    Rights rights = directory.session().rights();
-    return directory.session().statistics().everywhere().stream()
+    SessionInfo session = directory.session();
+    Rights rights = session.rights();
+    return session
+        .statistics()
+        .everywhere(
+            () -> session.warn("the statements' counts are incomplete: a proxy does not answer"))
+        .stream()
         .flatMap(usage ->
             parts.apply(usage, directory).entrySet().stream()
                 .filter(part -> part.getValue().calls() > 0)

@@ -39,6 +39,7 @@ import turntable.proxy.plan.ResultCache;
 import turntable.proxy.session.Client;
 import turntable.proxy.session.Database;
 import turntable.proxy.session.DatabaseUsers;
+import turntable.proxy.session.OtherProxies;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.Sessions;
@@ -80,7 +81,8 @@ final class LoneSession implements AutoCloseable {
     real = new FleetDispatcher(transport, catalog, mirror, ids, self.address());
     Dispatcher dispatcher = writer.behind(real);
     RecordWriter records = new RecordWriter(catalog, ids);
-    Sessions sessions = new Sessions(transport, catalog, settings);
+    OtherProxies others = new OtherProxies(transport, catalog, self.address(), Map::of);
+    Sessions sessions = new Sessions(transport, catalog, settings, others);
     Services services =
         new Services(
             settings,
@@ -101,7 +103,7 @@ final class LoneSession implements AutoCloseable {
             Resources.serial(),
             MemoryAccount.ofHeap(),
             sessions,
-            new Statistics(transport, sessions::askPeers),
+            new Statistics(transport, others::askAll),
             new DatabaseUsers(transport, catalog, mirror, records, self, () -> false),
             Numbers.entryIds(catalog),
             Map.of(),

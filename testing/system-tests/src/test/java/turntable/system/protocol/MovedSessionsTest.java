@@ -226,7 +226,8 @@ class MovedSessionsTest {
                 10,
                 tls),
             predecessor == null ? null : predecessor.self().address(),
-            () -> predecessor != null);
+            () -> predecessor != null,
+            Map::of);
     opened.push(node);
     return new Proxy(node, self, network);
   }

@@ -157,7 +157,8 @@ final class Wires {
     void fail(long number, Reason reason) {
       CompletableFuture<?> reply = calls.remove(number);
       if (reply != null) {
-        reply.completeExceptionally(new RpcException(reason, reason + " at " + to));
+        reply.completeExceptionally(
+            new RpcException(reason, reason + " at " + to, reason == Reason.NOT_SENT));
       }
     }
 
