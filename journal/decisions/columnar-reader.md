@@ -43,7 +43,7 @@ They now go through the same decoders, and `PageDecoder` only packs the result f
 | Its own decoder | 2.1 | 3.2 | 3.2 | 2.8 | 27 | 46 | 7.3 | 104, 92, 93 |
 | Shared | 2.1 | 3.5 | 3.5 | 3.1 | 28 | 46 | 6.6 | 93, 96, 119 |
 
-Deltas lose 0.3 ns, since unpacking and adding up are now two loops. That is paid once, as a page enters the cache, so a warm query pays nothing. TPC-H itself was not run.
+Deltas lose 0.3 ns, since unpacking and adding up are now two loops. That is paid once, as a page enters the cache, so a warm query pays nothing. TPC-H was checked for its answers, and not timed.
 
 ## The shape
 

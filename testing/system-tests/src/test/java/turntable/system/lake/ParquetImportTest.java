@@ -128,6 +128,34 @@ final class ParquetImportTest {
     assertThat(copy("misfit (days)", file)).contains("42804", "the file's is list of date");
   }
 
+  /** Hive and early Spark leave a level out of a list whose elements are never NULL. */
+  @Test
+  void listsOfTheOldLayoutLoad() throws IOException {
+    try (Tools.Reader spark = Tools.spark(cluster.environment())) {
+      spark.ask("SET spark.sql.parquet.writeLegacyFormat = true");
+      assertThat(
+              spark.ask(
+                  """
+                  INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT id, array_repeat(id, int(id)) AS flat, array(nullif(id, 1)) AS gaps, \
+                  array(array(id, 7), array(8L)) AS grid, array(struct(id)) AS one, map(id, array(id)) AS m FROM range(0, 3, 1, 1)\
+                  """
+                      .formatted(directory)))
+          .isEmpty();
+    }
+    Psql.run(cluster, "-c", "CREATE TABLE old_lists (id int, flat int[], gaps int[], grid jsonb, one jsonb, m jsonb)");
+    try (Stream<Path> files = Files.list(directory)) {
+      Path file = files.filter(each -> each.toString().endsWith(".parquet")).findAny().orElseThrow();
+      assertThat(copy("old_lists", file)).isEqualTo("COPY 3\n");
+    }
+    assertThat(Psql.query(cluster, "SELECT * FROM old_lists ORDER BY id"))
+        .isEqualTo(
+            """
+            0|{}|{0}|[[0, 7], [8]]|[{"id": 0}]|{"0": [0]}
+            1|{1}|{NULL}|[[1, 7], [8]]|[{"id": 1}]|{"1": [1]}
+            2|{2,2}|{2}|[[2, 7], [8]]|[{"id": 2}]|{"2": [2]}\
+            """);
+  }
+
   @Test
   void filesOfSparkLoad() throws IOException {
     try (Tools.Reader spark = Tools.spark(cluster.environment())) {
