@@ -142,9 +142,13 @@ final class ParquetImportTest {
                       .formatted(directory)))
           .isEmpty();
     }
-    Psql.run(cluster, "-c", "CREATE TABLE old_lists (id int, flat int[], gaps int[], grid jsonb, one jsonb, m jsonb)");
+    Psql.run(
+        cluster,
+        "-c",
+        "CREATE TABLE old_lists (id int, flat int[], gaps int[], grid jsonb, one jsonb, m jsonb)");
     try (Stream<Path> files = Files.list(directory)) {
-      Path file = files.filter(each -> each.toString().endsWith(".parquet")).findAny().orElseThrow();
+      Path file =
+          files.filter(each -> each.toString().endsWith(".parquet")).findAny().orElseThrow();
       assertThat(copy("old_lists", file)).isEqualTo("COPY 3\n");
     }
     assertThat(Psql.query(cluster, "SELECT * FROM old_lists ORDER BY id"))
