@@ -39,6 +39,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Joins pass their keys to scans](decisions/join-keys.md)
 - [Large transactions fold their parts](decisions/large-transactions.md)
 - [The layers of the dispatcher and the writer](decisions/layers-of-writing.md)
+- [What went with the nodes of fd38b102](decisions/dropping-old-releases.md)
 - [Limping nodes](decisions/limping-nodes.md)
 - [Sharing plans between statements that differ in literals](decisions/literal-shapes.md)
 - [The load generator must not be the queue](decisions/load-generator.md)

@@ -29,11 +29,8 @@ public sealed interface StatementText {
     }
   }
 
-  /**
-   * One of the {@code Pieces} of a statement with so many parameters. A proxy that names no
-   * division knows only the first.
-   */
-  record Piece(int parameters, int index, @Nullable Division division) {}
+  /** One of the {@code Pieces} of a statement with so many parameters. */
+  record Piece(int parameters, int index, Division division) {}
 
   record Spark(Rewritten rewritten) implements StatementText {}
 

@@ -453,7 +453,7 @@ final class Binding {
   BoundStatement write(Program.Write<Plan> write) {
     BoundStatement statement =
         finish(write, write.returning() == null ? FromBinder.ONE_ROW : write.returning());
-    if (stepsWith == null && !slots.namespace().hasFirstRules()) {
+    if (stepsWith == null) {
       LockingSubquery.requireWriterCanPick(statement);
     }
     return statement;

@@ -5,14 +5,15 @@ package turntable.sql.bind;
  * same, also while two releases run together.
  */
 public enum Division {
-  /** Those of release fd38b102, under which a write may run a volatile subquery more than once. */
-  FIRST,
   /** Those of release a4f7e0ac. */
   SECOND,
 
   /** As the second, but the proxy computes a write's changes even if a writer could. */
   IN_PROXY,
-  /** Also tests a volatile term on one table of a join once for each row. */
+
+  /**
+   * Those of this release. Among other things, it places {@link turntable.sql.plan.JoinedDraws}.
+   */
   THIRD,
   THIRD_IN_PROXY;
 

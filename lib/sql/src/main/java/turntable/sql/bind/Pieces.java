@@ -122,9 +122,6 @@ public record Pieces(
 
   public static Pieces of(BoundStatement bound, Division division) {
     BoundStatement statement = StoredBodies.chosenIn(bound, division.isThird());
-    if (division == Division.FIRST) {
-      return new Maker(statement, division).make(List.of());
-    }
     List<Integer> turns =
         division == Division.THIRD_IN_PROXY ? TurnRows.readBy(statement) : List.of();
     BoundStatement merged = division.isThird() ? InsertDefaults.amongColumns(statement) : statement;
@@ -153,7 +150,7 @@ public record Pieces(
               .program()
               .map(query ->
                   CallOrder.forEachRow(
-                      withGuardedSides(
+                      SourceConditions.atCutJoins(
                           withSteadyOperands(withLiveSettings(withPlacedDraws(query))))));
       List<Plan> saved =
           divided instanceof Program.Write<Plan> write
@@ -191,8 +188,7 @@ public record Pieces(
 
     /** A query that needs no pieces by itself has them because it is read bit by bit. */
     private Plan withLiveSettings(Plan query) {
-      return division != Division.FIRST
-              && ((!division.isInProxy() && !areNeeded(whole)) || LiveSettings.mayChangeIn(whole))
+      return (!division.isInProxy() && !areNeeded(whole)) || LiveSettings.mayChangeIn(whole)
           ? LiveSettings.marked(query, whole)
           : query;
     }
@@ -201,13 +197,9 @@ public record Pieces(
       return division.isThird() ? JoinedDraws.placedInPieces(query, whole) : query;
     }
 
-    private Plan withGuardedSides(Plan query) {
-      return division == Division.FIRST ? query : SourceConditions.atCutJoins(query);
-    }
-
     /** PostgreSQL works these out while it plans, so they may fail even if no row needs them. */
     private Plan withSteadyOperands(Plan written) {
-      Plan plan = division == Division.FIRST ? written : CallOrder.testedAfterSort(written, whole);
+      Plan plan = CallOrder.testedAfterSort(written, whole);
       UnaryOperator<Expr> inTurn = RoutineCall.inTurnAmong(Plans.expressions(plan));
       Plan node =
           Plans.mapExpressions(
@@ -229,7 +221,7 @@ public record Pieces(
 
     /** An engine has one time zone for a run: the one that the statement's triggers have left. */
     private Expr withSteadyLiterals(Expr expr) {
-      if (division == Division.FIRST || whole.program().fires() == null) {
+      if (whole.program().fires() == null) {
         return expr;
       }
       return expr instanceof Expr.Call(var read, var operands)

@@ -213,9 +213,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                     Turn.AT_ONCE,
                     false))
             .toList();
-    if (!namespace.hasFirstRules()) {
-      steps.forEach(step -> LockingSubquery.requireWriterCanPick(step.statement()));
-    }
+    steps.forEach(step -> LockingSubquery.requireWriterCanPick(step.statement()));
     requireOneSnapshot(steps);
     if (steps.stream().anyMatch(step -> RowSteps.areNeeded(step.statement()))) {
       throw SqlException.unsupported(

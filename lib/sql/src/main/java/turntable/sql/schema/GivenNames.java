@@ -4,12 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Only what a statement named at the proxy, so that each name resolves as it did there. */
-public record GivenNames(List<Relation> relations, List<String> searchPath, boolean hasFirstRules)
-    implements Namespace {
-  public GivenNames(List<Relation> relations, List<String> searchPath) {
-    this(relations, searchPath, false);
-  }
-
+public record GivenNames(List<Relation> relations, List<String> searchPath) implements Namespace {
   @Override
   public List<Relation> routines(String schema, String name) {
     return Routine.inSlots(this, schema, name);

@@ -54,11 +54,6 @@ public interface Namespace {
     return false;
   }
 
-  /** Whether a statement must take the shape that a node of release fd38b102 gives it. */
-  default boolean hasFirstRules() {
-    return false;
-  }
-
   /** Whether a generated statement was given the relation, and so did not look in its schema. */
   default boolean isAlias(Relation relation) {
     return false;

@@ -76,7 +76,7 @@ public record StandInA(Resources resources) implements QueryEngine {
               null,
               null,
               text.laterRules());
-      return Pieces.of(bindAsWritten(whole), requireNonNull(division)).sent().get(index);
+      return Pieces.of(bindAsWritten(whole), division).sent().get(index);
     }
     SessionValues session = SessionValues.of(bindAsWritten(text));
     return session.asParameters(text.parameters().size() - session.parameterCount());

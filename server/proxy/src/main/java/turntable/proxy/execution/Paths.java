@@ -75,7 +75,7 @@ final class Paths {
       List<@Nullable Object> own,
       Call call,
       Consumer<List<@Nullable Object[]>> watcher) {
-    Frame write = frame.running(frame.plan().inProxy(host.services().dispatcher().division()));
+    Frame write = frame.running(frame.plan().inProxy());
     Invocation invocation =
         frame.session().invocation(arguments(write, own, call), List.of(), null).forValues();
     try {

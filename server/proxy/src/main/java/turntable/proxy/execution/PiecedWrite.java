@@ -47,7 +47,6 @@ import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.trigger.WriteTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.bind.Division;
 import turntable.sql.bind.KeyShift;
 import turntable.sql.bind.Pieces;
 import turntable.sql.bind.SharedDraws;
@@ -134,9 +133,6 @@ final class PiecedWrite {
   /** How many other writes of the target have begun inside this statement. */
   private long overtaken;
 
-  /** How many of those came before this step of it. */
-  private final long overtakenAtFirst;
-
   private PiecedWrite(
       StatementHost host,
       Confirmed confirmed,
@@ -192,7 +188,6 @@ final class PiecedWrite {
         && !program.command().locksOnly()) {
       overtaken++;
     }
-    overtakenAtFirst = overtaken;
   }
 
   /** {@code writer} runs one piece in the transaction. {@code early} is as in {@link Call}. */
@@ -527,8 +522,7 @@ final class PiecedWrite {
   private Set<@Nullable Object> rewrittenAmong(
       List<@Nullable Object[]> lot, Set<@Nullable Object> locked) {
     Set<@Nullable Object> ids = new HashSet<>();
-    // A writer of release fd38b102 cannot tell them from rows that another session has deleted.
-    if (overtaken > (plan.division == Division.FIRST ? overtakenAtFirst : 0)) {
+    if (overtaken > 0) {
       List<@Nullable Object[]> missing =
           lot.stream().filter(change -> !locked.contains(change[ROW_ID])).toList();
       missing.forEach(change -> ids.add(change[ROW_ID]));

@@ -289,7 +289,7 @@ public final class StepRunner {
             && ((takesTurns && step.step().asks())
                 || late.anyWaitsFor(plan)
                 || (plan.writes() && earlyOf(step, call) != null))
-        ? plan.inProxy(host.services().dispatcher().division())
+        ? plan.inProxy()
         : plan;
   }
 

@@ -26,7 +26,6 @@ import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.bind.Binder;
 import turntable.sql.bind.Division;
 import turntable.sql.bind.LateDraws;
 import turntable.sql.bind.LateRows;
@@ -34,7 +33,6 @@ import turntable.sql.bind.Pieces;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.function.AdvisoryFunctions;
 import turntable.sql.function.ScalarFunction.Volatility;
-import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
 import turntable.sql.plan.Expr;
@@ -48,7 +46,6 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
-import turntable.sql.syntax.Statement.Plannable;
 import turntable.sql.type.SqlType;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
@@ -82,11 +79,10 @@ public final class CachedPlan {
   private volatile @Nullable SteppedPlan stepped;
   private volatile @Nullable PiecedPlan pieced;
   private volatile @Nullable CachedPlan inProxy;
-  private volatile @Nullable CachedPlan underFirstRules;
   private volatile @Nullable Set<Integer> lateParameters;
 
   /** Set before the plan is shared. */
-  private @Nullable Division ownDivision;
+  private boolean computesInProxy;
 
   /** Takes what {@code form} was bound to, and the names that served. */
   public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
@@ -180,10 +176,6 @@ public final class CachedPlan {
           case StatementText.InsertInto insert ->
               Statement.insertInto(insert.table(), insert.query(), names.searchPath(), bound);
         };
-    if (names.hasFirstRules()) {
-      statement.noteFirstRules();
-      ownDivision = Division.FIRST;
-    }
     Relation target = statement.target();
     Item table = target == null ? null : names.entries().byId(target.id());
     if (table != null && table.isMaterialized() && !(form instanceof StatementText.InsertInto)) {
@@ -241,16 +233,14 @@ public final class CachedPlan {
     needsProxy = callsRoutines = namesEntries = true;
     sessionValues = new SessionValues(model.written(), List.of());
     fields = model.fields;
-    ownDivision = Division.IN_PROXY;
+    computesInProxy = true;
   }
 
   /**
    * The same statement with its rows or changes computed in the proxy. Itself, if they cannot be.
    */
-  public CachedPlan inProxy(Division shared) {
-    if (shared == Division.FIRST
-        || ownDivision == Division.FIRST
-        || !steps.isEmpty()
+  public CachedPlan inProxy() {
+    if (!steps.isEmpty()
         || (written().program() instanceof Program.Write<Plan> write
             && (write.command().locksOnly()
                 || (write.subqueryLock() != null
@@ -265,7 +255,7 @@ public final class CachedPlan {
   }
 
   public boolean isInProxy() {
-    return ownDivision == Division.IN_PROXY;
+    return computesInProxy;
   }
 
   /** The parameters from which this step reads {@link LateRows}. */
@@ -298,27 +288,6 @@ public final class CachedPlan {
             })
             .toList();
     return plan;
-  }
-
-  /**
-   * For a statement with steps, the plan that an engine of release fd38b102 can follow. That leaves
-   * more locking subqueries inside their writes, and so has fewer steps or none.
-   */
-  public CachedPlan underFirstRules(Names current) {
-    CachedPlan plan = underFirstRules;
-    if (plan == null) {
-      String text = statement.text();
-      Plannable tree = (Plannable) Parser.parseStatement(text);
-      List<SqlType> types = written().parameters();
-      Names names = current.dependingOn(types).underFirstRules();
-      plan =
-          WriteSteps.areNeeded(tree, names, types)
-              ? ofSteps(text, WriteSteps.bind(tree, names, types), names)
-              : new CachedPlan(
-                  new StatementText.Plain(text), Binder.bind(tree, names, types), names);
-      underFirstRules = plan;
-    }
-    return plan.steps.size() == steps.size() ? this : plan;
   }
 
   /** Empty unless the statement runs as these, and not as itself. */
@@ -354,7 +323,7 @@ public final class CachedPlan {
   }
 
   public PiecedPlan pieces(Division shared) {
-    Division division = isInProxy() ? shared.inProxy() : ownDivision == null ? shared : ownDivision;
+    Division division = isInProxy() ? shared.inProxy() : shared;
     PiecedPlan plan = pieced;
     if (plan == null || plan.division != division) {
       pieced = plan = new PiecedPlan(this, division);

@@ -36,7 +36,6 @@ public final class Names implements Namespace {
   private final Set<Lookup> lookups = new LinkedHashSet<>();
   private @Nullable String database;
   private BooleanSupplier administrator = () -> false;
-  private boolean firstRules;
 
   /** {@code aliases} are relations that go by another name for one statement. */
   public Names(Entries entries, Scope scope, SystemCatalog system, List<Relation> aliases) {
@@ -70,16 +69,6 @@ public final class Names implements Namespace {
             item.partition() == null ? item.rel().definition() : withKeys(item, schema),
             item.oid(),
             scope.triggered(item));
-  }
-
-  public Names underFirstRules() {
-    firstRules = true;
-    return this;
-  }
-
-  @Override
-  public boolean hasFirstRules() {
-    return firstRules;
   }
 
   private Definition withKeys(Item partition, String schema) {

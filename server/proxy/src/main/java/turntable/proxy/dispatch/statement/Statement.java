@@ -51,7 +51,6 @@ public final class Statement {
   private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
-  private boolean firstRules;
   private volatile @Nullable PlanHash planHash;
   private volatile @Nullable Slots slots;
 
@@ -145,7 +144,6 @@ public final class Statement {
   public Statement piece(Division division, int index, BoundStatement part) {
     Statement statement = new Statement(form, text, searchPath, part);
     statement.piece = new StatementText.Piece(bound.parameters().size(), index, division);
-    statement.firstRules = firstRules;
     statement.partitions = partitions;
     return statement;
   }
@@ -270,11 +268,6 @@ public final class Statement {
     partitions = bounds;
   }
 
-  /** It was bound under those. Call it before the statement is shared. */
-  public void noteFirstRules() {
-    firstRules = true;
-  }
-
   public PartitionBounds partitions() {
     return partitions;
   }
@@ -304,7 +297,7 @@ public final class Statement {
         bound.parameters(),
         piece,
         PlanOutline.of(shipped),
-        !firstRules);
+        true);
   }
 
   public long textId() {
