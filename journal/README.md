@@ -58,6 +58,8 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Committing a transaction in one piece](decisions/one-piece-commits.md)
 - [Pages cached packed, in a cache of our own](decisions/packed-pages.md)
 - [Reading clients' Parquet files](decisions/parquet-import.md)
+- [One columnar reader for other programs' Parquet files](decisions/columnar-reader.md)
+- [Describing a table in a lake](decisions/lake-snapshots.md)
 - [What a partition is](decisions/partitions.md)
 - [Passing a busy row on](decisions/passing-rows-on.md)
 - [Payments through flips](decisions/payments-through-flips.md)
