@@ -75,7 +75,9 @@ final class KernelQuery implements PlannedQuery {
             .distinct()
             .toArray();
     PreparedQuery usual =
-        (slots, parameters, environment) -> preparedFor(slots).open(slots, parameters, environment);
+        (IntFunction<DataSource> slots,
+            List<@Nullable Object> parameters,
+            Environment environment) -> preparedFor(slots).open(slots, parameters, environment);
     // A write is retraced as a whole, by its writer.
     this.entry = isRead ? RetracedRead.of(plan, usual, singly()) : usual;
   }
@@ -131,7 +133,9 @@ final class KernelQuery implements PlannedQuery {
 
   @Override
   public PreparedQuery singly() {
-    return (slots, parameters, environment) ->
+    return (IntFunction<DataSource> slots,
+        List<@Nullable Object> parameters,
+        Environment environment) ->
         planned(Lockstep.drawingSingly(plan), slots, true).open(slots, parameters, environment);
   }
 

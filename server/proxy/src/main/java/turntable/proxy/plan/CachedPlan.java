@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.StatementText;
+import turntable.kernel.DataSource;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
@@ -46,6 +47,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
@@ -500,7 +502,9 @@ public final class CachedPlan {
     return RetracedRead.of(
         placed,
         usual,
-        (data, parameters, environment) ->
+        (IntFunction<DataSource> data,
+            List<@Nullable Object> parameters,
+            Environment environment) ->
             Planner.prepare(
                     Lockstep.drawingSingly(placed),
                     read.sources(),
