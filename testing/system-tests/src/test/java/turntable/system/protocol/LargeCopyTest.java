@@ -1,6 +1,7 @@
 package turntable.system.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.io.StringReader;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
@@ -67,6 +69,31 @@ class LargeCopyTest {
         Connection turntable = EmbeddedCluster.shared().connect()) {
       assertThat(load(turntable, data)).as(what).isEqualTo(load(oracle, data));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 3, -1", "9, 3, 1", "5000, 2500, -1", "5000, 2500, 1"})
+  void aFailedLoadDrawsAsFarAsInPostgres(int rows, int badRow, int badValue) throws SQLException {
+    String data =
+        IntStream.rangeClosed(1, rows)
+            .mapToObj(i -> (i == badRow ? badValue : i) + "\n")
+            .collect(Collectors.joining());
+    try (Connection oracle = postgres.connect();
+        Connection turntable = EmbeddedCluster.shared().connect()) {
+      assertThat(nextValueAfter(turntable, data)).isEqualTo(nextValueAfter(oracle, data));
+    }
+  }
+
+  private static String nextValueAfter(Connection connection, String data) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMPORARY TABLE s (id serial, n int UNIQUE CHECK (n > 0))");
+    }
+    CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
+    PSQLException error =
+        assertThrows(
+            PSQLException.class,
+            () -> copy.copyIn("COPY s (n) FROM STDIN", new StringReader(data)));
+    return error.getSQLState() + TextRows.of(connection, "SELECT nextval('s_id_seq')");
   }
 
   private static String load(Connection connection, String data) throws SQLException, IOException {
