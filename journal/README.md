@@ -80,6 +80,11 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Replacing a node while it serves](decisions/replacing-nodes.md)
 - [Few loops that work in rounds](decisions/rounds.md)
 - [Stored functions](decisions/routines.md)
+- [Choosing a statement's route once](decisions/routes.md)
+- [The rules of a batch, before it is built](decisions/batch-rules.md)
+- [A piece that is rolled back, or lacks a parent](decisions/undone-pieces.md)
+- [Letting batches over two writers overlap](decisions/guest-links.md)
+- [Leasing a sequence to its table's writer](decisions/leased-sequences.md)
 - [S3 behind the blob interface](decisions/s3-store.md)
 - [Sequences keep their value in the catalog](decisions/sequences-by-value.md)
 - [SERIALIZABLE as reads that the log checks](decisions/serializable.md)

@@ -9,7 +9,7 @@ Batches would have been a fifth such list, on the path that most statements take
 
 | Part | What it is |
 | --- | --- |
-| `Route` | A plan's `Path` and its `Shortcut`s, worked out once from its needs. Plans of similar tables share one. `EXPLAIN` prints it. |
+| `PlanRoute` | A plan's `Path` and its `Shortcut`s, worked out once from its needs. Plans of similar tables share one. `EXPLAIN` prints it. |
 | `Path` | Six general ways to run. Each lists the needs that it meets, and a plan takes the first that meets all of its own. |
 | `Condition` | Nineteen things that can be unusual about one run. Each shortcut lists those that it allows. |
 | `Frame` | What one attempt runs under: an immutable `SessionState` (role, settings, clock, cancellation, deadline), its snapshot and its conditions |

@@ -75,7 +75,7 @@ public final class CachedPlan {
   private volatile Object agreedWith;
 
   private volatile @Nullable Literals literals;
-  private volatile @Nullable Route route;
+  private volatile @Nullable PlanRoute route;
   private volatile boolean fixedLiterals;
   private volatile @Nullable PreparedQuery local;
   private volatile @Nullable SteppedPlan stepped;
@@ -311,10 +311,10 @@ public final class CachedPlan {
     return callsRoutines;
   }
 
-  public Route route() {
-    Route found = route;
+  public PlanRoute route() {
+    PlanRoute found = route;
     if (found == null) {
-      route = found = Route.of(this);
+      route = found = PlanRoute.of(this);
     }
     return found;
   }

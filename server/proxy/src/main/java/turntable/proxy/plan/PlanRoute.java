@@ -9,12 +9,12 @@ import java.util.stream.Collectors;
  * How a plan runs, chosen once from its {@link Need}s. A run then only asks which of the shortcuts
  * its own {@link Conditions} leave open.
  */
-public record Route(Path path, Set<Shortcut> shortcuts) {
-  static Route of(CachedPlan plan) {
+public record PlanRoute(Path path, Set<Shortcut> shortcuts) {
+  static PlanRoute of(CachedPlan plan) {
     Set<Need> needs = Need.of(plan);
     Set<Shortcut> shortcuts = EnumSet.allOf(Shortcut.class);
     shortcuts.removeIf(shortcut -> !shortcut.meets(needs));
-    return new Route(Path.cheapestFor(needs), Collections.unmodifiableSet(shortcuts));
+    return new PlanRoute(Path.cheapestFor(needs), Collections.unmodifiableSet(shortcuts));
   }
 
   public boolean allows(Shortcut shortcut, Conditions conditions) {
