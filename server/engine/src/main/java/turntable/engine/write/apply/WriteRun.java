@@ -76,7 +76,8 @@ public record WriteRun(
 
   /** Whether a client supplies its rows, as for COPY. They may be in a draft by now. */
   public boolean isSupplied() {
-    return !execution.typesOf(Source.Role.SUPPLIED).isEmpty();
+    return execution.statement().sources().stream()
+        .anyMatch(each -> each.role() == Source.Role.SUPPLIED);
   }
 
   /** If a client supplies the rows, says which of them broke a constraint. */
