@@ -83,4 +83,16 @@ table.append(rows(100, 150, *plain.column_names))
 table.update_schema().rename_column("note", "remark").rename_column("fee.cents", "amount").commit()
 finish("mapped", table)
 
+# Older files give a later column's default, and newer ones their own NULLs.
+table = catalog.create_table("lake.defaults", rows(0, 0, "id", "fee").schema)
+table.append(rows(0, 50, "id", "fee"))
+with table.update_schema() as change:
+    change.add_column("region", types.StringType(), default_value="eu")
+    change.add_column("net", types.DecimalType(9, 2), default_value=decimal.Decimal("1.50"))
+    change.add_column("day", types.DateType(), default_value="2020-02-29")
+    change.add_column(("fee", "rate"), types.IntegerType(), default_value=3)
+table.append(rows(50, 100, "id", "region", "net", "day"))
+table.update_schema().add_column("tier", types.IntegerType(), required=True, default_value=7).commit()
+finish("defaults", table)
+
 finish("empty", catalog.create_table("lake.empty", plain.schema))

@@ -1,6 +1,7 @@
 package turntable.parquet;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -10,8 +11,9 @@ import turntable.sql.type.TypeKind;
  *
  * @param id finds it in a file that has field ids; {@link #NO_ID} to go by name in any file
  * @param storedNames find it otherwise
+ * @param missingValue what a scalar is in a file that lacks it
  */
-public record Field(int id, String name, List<String> storedNames, Shape shape) {
+public record Field(int id, String name, List<String> storedNames, Shape shape, @Nullable Object missingValue) {
   public static final int NO_ID = -1;
   public static final SqlType JSONB = SqlType.of(TypeKind.JSONB);
 
@@ -27,6 +29,10 @@ public record Field(int id, String name, List<String> storedNames, Shape shape) 
 
   public Field {
     storedNames = List.copyOf(storedNames);
+  }
+
+  public Field(int id, String name, List<String> storedNames, Shape shape) {
+    this(id, name, storedNames, shape, null);
   }
 
   public static Field named(String name, Shape shape) {

@@ -118,7 +118,7 @@ final class GroupReaders {
       case Output.Constant(SqlType type, var value) -> constant(type, value);
       case Output.Stored stored -> {
         if (column == null) {
-          yield constant(stored.type(), null);
+          yield constant(stored.type(), stored.missingValue());
         }
         yield source.isFlat()
             ? flat(column, stored.type(), extent)

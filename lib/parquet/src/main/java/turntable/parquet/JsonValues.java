@@ -14,6 +14,11 @@ import turntable.sql.type.TypeKind;
 final class JsonValues {
   private JsonValues() {}
 
+  static Json ofMissing(Field field) {
+    Object value = field.missingValue();
+    return value == null ? Json.Literal.NULL : of(value, field.type().kind());
+  }
+
   static Json of(Object value, TypeKind kind) {
     return switch (kind) {
       case BOOL, INT2, INT4, INT8 -> new Json.Literal(value.toString());

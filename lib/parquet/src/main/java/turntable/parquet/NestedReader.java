@@ -242,6 +242,7 @@ final class NestedReader implements ColumnReader {
       parts.add(part);
       cursors.addAll(part == null ? List.of() : part.cursors());
     }
+    List<Json> missing = fields.stream().map(JsonValues::ofMissing).toList();
     // If all its fields have been replaced, one of the old must still tell whether it is NULL.
     boolean witnessed = cursors.isEmpty();
     if (witnessed) {
@@ -256,7 +257,8 @@ final class NestedReader implements ColumnReader {
           for (int i = 0; i < fields.size(); i++) {
             String name = fields.get(i).name();
             charge(PART_BYTES + name.length());
-            values.add(Map.entry(name, readJson(parts.get(i), column.defined())));
+            Part<Json> part = parts.get(i);
+            values.add(Map.entry(name, part == null ? missing.get(i) : readJson(part, column.defined())));
           }
           if (witnessed) {
             cursors.getFirst().skip(column.depth());

@@ -7,7 +7,7 @@ import turntable.sql.type.SqlType;
 public sealed interface Output {
   SqlType type();
 
-  /** A field's values, or NULL if the file lacks it. With {@code asJson} a list too is jsonb. */
+  /** A field's values, or its missing value if the file lacks it. With {@code asJson} a list too is jsonb. */
   record Stored(Field field, boolean asJson) implements Output {
     public Stored(Field field) {
       this(field, false);
@@ -16,6 +16,10 @@ public sealed interface Output {
     @Override
     public SqlType type() {
       return asJson ? Field.JSONB : field.type();
+    }
+
+    @Nullable Object missingValue() {
+      return asJson && field.missingValue() != null ? JsonValues.ofMissing(field).text() : field.missingValue();
     }
   }
 

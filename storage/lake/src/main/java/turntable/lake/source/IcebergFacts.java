@@ -153,7 +153,7 @@ final class IcebergFacts {
   }
 
   /** One of the library's values, in the form that a scan gives. */
-  private static Object valueOf(Type type, Object value) {
+  static Object valueOf(Type type, Object value) {
     return switch (type.typeId()) {
       case INTEGER, LONG, TIME -> (Object) ((Number) value).longValue();
       case FLOAT, DOUBLE -> (Object) ((Number) value).doubleValue();

@@ -14,11 +14,14 @@ import turntable.sql.type.TypeKind;
 record IcebergFields(NameMapping mapping) {
   Field of(Types.NestedField field) {
     MappedField mapped = mapping.find(field.fieldId());
+    // Defaults came with version 3, but PyIceberg also writes them into older tables.
+    Object initial = field.initialDefault();
     return new Field(
         field.fieldId(),
         field.name(),
         mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
-        shapeOf(field.type(), field.name()));
+        shapeOf(field.type(), field.name()),
+ initial == null ? null : IcebergFacts.valueOf(field.type(), initial));
   }
 
   private Field.Shape shapeOf(Type type, String name) {

@@ -68,7 +68,7 @@ final class IcebergSourceTest {
   @Test
   void tablesOfPyIcebergAreAsItReadsThem() throws Exception {
     Answers.python("write_tables.py", directory);
-    for (String name : List.of("v1", "v2", "mapped", "empty")) {
+    for (String name : List.of("v1", "v2", "mapped", "defaults", "empty")) {
       scans()
           .assertAsInDuckDb(
               describe(Files.readString(directory.resolve(name + ".metadata"))),
