@@ -19,6 +19,8 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.parquet.format.FileMetaData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,6 +164,16 @@ final class ParquetRowsTest {
       got = e.state().code();
     }
     assertThat(got).isEqualTo(expected);
+  }
+
+  /** PyArrow writes such a file after an unchecked cast, and reads it. */
+  @Test
+  void onlyTheTableLimitsADecimalsDigits() throws Exception {
+    Path file = write("SELECT 12345.67::decimal(9,2) AS a", "");
+    FileMetaData footer = Footers.of(file);
+    footer.getSchema().getLast().setPrecision(5).getLogicalType().getDECIMAL().setPrecision(5);
+    Footers.replace(file, footer);
+    assertThat(read(file, List.of(SqlType.numeric(7, 2)))).containsExactly(List.of(new BigDecimal("12345.67")));
   }
 
   /** Any other exception, or running out of memory, fails the test. */
