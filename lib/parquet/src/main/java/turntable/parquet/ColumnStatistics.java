@@ -35,10 +35,10 @@ final class ColumnStatistics {
   ColumnStatistics(ParquetFile file, FileColumn leaf, SqlType type) {
     this.file = file;
     this.leaf = leaf;
-    decoding = FileType.decodingAs(type, leaf, file.footer());
+    decoding = FileType.decodingAs(type, leaf, file.oldCalendar());
     stored = requireNonNull(leaf.element().getType());
     codec = Types.codec(type);
-    FileType own = FileType.of(leaf, file.footer());
+    FileType own = FileType.of(leaf, file.oldCalendar());
     List<ColumnOrder> orders = file.footer().getColumn_orders();
     // Until Arrow 4, when it took its present name, this writer compared decimals' bytes wrongly.
     boolean misordered =

@@ -72,7 +72,7 @@ final class Conversions {
 
   private static String describe(FileColumn column, ParquetFile file) {
     return switch (column.form()) {
-      case LEAF -> FileType.of(column, file.footer()).kind().name().toLowerCase(Locale.ROOT);
+      case LEAF -> FileType.of(column, file.oldCalendar()).kind().name().toLowerCase(Locale.ROOT);
       case LIST -> "list of " + describe(column.children().getFirst(), file);
       case MAP, STRUCT, UNKNOWN -> column.form().name().toLowerCase(Locale.ROOT);
     };
@@ -86,7 +86,7 @@ final class Conversions {
     if (column.form() != FileColumn.Form.LEAF) {
       return to == TypeKind.JSONB || to == TypeKind.JSON ? value -> value : null;
     }
-    FileType from = FileType.of(column, file.footer());
+    FileType from = FileType.of(column, file.oldCalendar());
     if (from.kind() == Kind.NULL || (from.kind() == Kind.BINARY && to == TypeKind.BYTEA)) {
       return value -> value;
     }

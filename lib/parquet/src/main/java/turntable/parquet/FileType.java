@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -56,7 +56,7 @@ record FileType(Kind kind, SqlType type, Decoding decoding) {
           (bytes, start, length) -> Arrays.copyOfRange(bytes, start, start + length));
   private static final Decoding UUIDS = new Decoding.Boxed(FileType::uuid);
 
-  static FileType of(FileColumn column, FileMetaData footer) {
+  static FileType of(FileColumn column, Set<Kind> oldCalendar) {
     SchemaElement element = column.element();
     FileType type =
         column.form() != FileColumn.Form.LEAF
@@ -70,7 +70,7 @@ record FileType(Kind kind, SqlType type, Decoding decoding) {
       throw SqlException.unsupported(
           "the Parquet column \"" + column.name() + "\", which is of an unknown type,");
     }
-    return type.decoding instanceof Longs times && OldCalendar.mayHold(footer, type.kind)
+    return type.decoding instanceof Longs times && oldCalendar.contains(type.kind)
         ? new FileType(
             type.kind, type.type, FileTimes.whereCalendarsAgree(times, type.kind == Kind.DATE))
         : type;
@@ -80,11 +80,11 @@ record FileType(Kind kind, SqlType type, Decoding decoding) {
    * Decodes a leaf as a table's type, which may have been widened since the file was written. The
    * table also says what bare bytes are, and whether a timestamp is in UTC.
    */
-  static Decoding decodingAs(SqlType wanted, FileColumn column, FileMetaData footer) {
+  static Decoding decodingAs(SqlType wanted, FileColumn column, Set<Kind> oldCalendar) {
     if (column.form() != FileColumn.Form.LEAF && column.form() != FileColumn.Form.UNKNOWN) {
       throw mismatch(column, Types.displayName(wanted), "nested");
     }
-    FileType stored = of(column, footer);
+    FileType stored = of(column, oldCalendar);
     Decoding decoding =
         stored.kind == Kind.NULL ? new Decoding.OnlyNulls(wanted) : stored.as(wanted);
     if (decoding == null) {

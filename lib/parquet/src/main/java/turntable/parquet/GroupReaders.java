@@ -138,7 +138,7 @@ final class GroupReaders {
   }
 
   private ColumnReader flat(FileColumn leaf, SqlType type, Span extent) {
-    Decoding decoding = FileType.decodingAs(type, leaf, file.footer());
+    Decoding decoding = FileType.decodingAs(type, leaf, file.oldCalendar());
     Pages pages = pages(leaf, decoding);
     List<PageLocation> locations = indexes.locations(chunk(leaf));
     if (!locations.isEmpty()) {

@@ -147,7 +147,7 @@ final class NestedReader implements ColumnReader {
   }
 
   private Part<Object> scalar(FileColumn column, SqlType type) {
-    LeafCursor cursor = cursor(column, FileType.decodingAs(type, column, file.footer()));
+    LeafCursor cursor = cursor(column, FileType.decodingAs(type, column, file.oldCalendar()));
     return new Part<>(
         column,
         List.of(cursor),
@@ -237,6 +237,7 @@ final class NestedReader implements ColumnReader {
     List<@Nullable Part<Json>> parts = new ArrayList<>();
     List<LeafCursor> cursors = new ArrayList<>();
     for (Field field : fields) {
+      host.checkCancelled();
       FileColumn stored = file.find(field, column.children());
       Part<Json> part = stored == null ? null : json(stored, field.shape());
       parts.add(part);

@@ -3,9 +3,11 @@ package turntable.parquet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.parquet.format.FileMetaData;
@@ -21,20 +23,25 @@ final class OldCalendar {
 
   private OldCalendar() {}
 
-  /** Whether the file's values of this kind may be in the old calendar. */
-  static boolean mayHold(FileMetaData footer, FileType.Kind kind) {
+  /** The kinds of value that the file may have in the old calendar. */
+  static Set<FileType.Kind> kindsIn(FileMetaData footer) {
     Map<String, String> marks = new HashMap<>();
     for (KeyValue mark : requireNonNullElse(footer.getKey_value_metadata(), List.<KeyValue>of())) {
       marks.put(requireNonNull(mark.getKey()), requireNonNullElse(mark.getValue(), ""));
     }
     boolean spark = marks.keySet().stream().anyMatch(key -> key.startsWith(SPARK));
     boolean java = (footer.getCreated_by() + " ").startsWith("parquet-mr ");
-    return switch (kind) {
-      case DATE -> spark ? isOldSpark(marks, 0, "legacyDateTime") : java && isOldHive(marks);
-      case TIMESTAMPTZ -> spark && isOldSpark(marks, 0, "legacyDateTime");
-      case INT96 -> spark ? isOldSpark(marks, 1, "legacyINT96") : java;
-      default -> false;
-    };
+    Set<FileType.Kind> kinds = EnumSet.noneOf(FileType.Kind.class);
+    if (spark ? isOldSpark(marks, 0, "legacyDateTime") : java && isOldHive(marks)) {
+      kinds.add(FileType.Kind.DATE);
+    }
+    if (spark && isOldSpark(marks, 0, "legacyDateTime")) {
+      kinds.add(FileType.Kind.TIMESTAMPTZ);
+    }
+    if (spark ? isOldSpark(marks, 1, "legacyINT96") : java) {
+      kinds.add(FileType.Kind.INT96);
+    }
+    return kinds;
   }
 
   /** Spark changed in 3.{@code minor}, and since then marks a file that has the old calendar. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -30,11 +31,13 @@ public final class ParquetFile {
   private final List<FileColumn> columns;
   private final List<Span> groups = new ArrayList<>();
   private final boolean hasIds;
+  private final Set<FileType.Kind> oldCalendar;
 
   private ParquetFile(FileMetaData footer) {
     this.footer = footer;
     columns = FileColumn.allOf(footer);
     hasIds = requireNonNull(footer.getSchema()).stream().skip(1).anyMatch(ParquetFile::hasId);
+    oldCalendar = OldCalendar.kindsIn(footer);
     long rows = 0;
     for (RowGroup group : requireNonNull(footer.getRow_groups())) {
       groups.add(new Span(rows, Math.addExact(rows, group.getNum_rows())));
@@ -117,7 +120,7 @@ public final class ParquetFile {
   private Field.Shape shapeOf(FileColumn column) {
     List<FileColumn> parts = column.children();
     return switch (column.form()) {
-      case LEAF, UNKNOWN -> new Field.Scalar(FileType.of(column, footer).type());
+      case LEAF, UNKNOWN -> new Field.Scalar(FileType.of(column, oldCalendar).type());
       case LIST -> new Field.ListOf(shapeOf(parts.getFirst()));
       case MAP ->
           new Field.MapOf(
@@ -141,6 +144,11 @@ public final class ParquetFile {
 
   List<FileColumn> columns() {
     return columns;
+  }
+
+  /** The kinds of value that may be in the {@link OldCalendar}. */
+  Set<FileType.Kind> oldCalendar() {
+    return oldCalendar;
   }
 
   FileMetaData footer() {

@@ -299,6 +299,28 @@ final class FileScanTest {
     assertFails(() -> scan(stored(fields()), none), SqlState.QUERY_CANCELED, "cancelled");
   }
 
+  /** Going through them for each leaf would take hours for a large footer. */
+  @Test
+  void theFootersMarksAreReadOnlyAsItIsOpened() throws Exception {
+    openQuery("SELECT {day: date '2020-01-01'} AS s", "");
+    file.footer().setKey_value_metadata(Collections.singletonList(null));
+    assertThat(scan(stored(fields()), Selection.all())).containsExactly(List.of("{\"day\": \"2020-01-01\"}"));
+  }
+
+  /** Each field is sought among all the others. */
+  @Test
+  void aCancelIsHeardWhileAStructsFieldsAreFound() throws Exception {
+    openQuery("SELECT {a: 1, b: 2} AS s", "");
+    Field.Shape number = new Field.Scalar(SqlType.INT4);
+    Field struct = Field.named("s", new Field.Struct(List.of(Field.named("a", number))));
+    budget.cancelled = true;
+    assertFails(
+        () -> new NestedReader(file, file.columns().getFirst(), new Output.Stored(struct), 1,
+                (_, _) -> { throw new AssertionError("it went on"); }, budget),
+        SqlState.QUERY_CANCELED,
+        "cancelled");
+  }
+
   /** Any other exception, a read outside the file, or running out of heap fails the test. */
   @ParameterizedTest
   @ValueSource(strings = {"usual", "plain", "deltas", "second", "overflow"})
