@@ -40,7 +40,8 @@ final class Conversions {
       ParquetFile file, int number, Definition.TableColumn target, ParquetRows.Parser parser) {
     FileColumn column = file.columns().get(number);
     Field field = file.field(number);
-    if (field.shape() instanceof Field.Scalar(SqlType stored) && stored.kind() == TypeKind.NUMERIC) {
+    if (field.shape() instanceof Field.Scalar(SqlType stored)
+        && stored.kind() == TypeKind.NUMERIC) {
       // Some writers exceed the precision that they declare, and only the column's matters.
       field = Field.named(field.name(), new Field.Scalar(SqlType.NUMERIC));
     }

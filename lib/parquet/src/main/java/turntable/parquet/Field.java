@@ -13,7 +13,8 @@ import turntable.sql.type.TypeKind;
  * @param storedNames find it otherwise
  * @param missingValue what a scalar is in a file that lacks it
  */
-public record Field(int id, String name, List<String> storedNames, Shape shape, @Nullable Object missingValue) {
+public record Field(
+    int id, String name, List<String> storedNames, Shape shape, @Nullable Object missingValue) {
   public static final int NO_ID = -1;
   public static final SqlType JSONB = SqlType.of(TypeKind.JSONB);
 

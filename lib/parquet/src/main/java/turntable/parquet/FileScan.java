@@ -81,7 +81,8 @@ public final class FileScan implements BatchStream {
     boolean hopeless =
         switch (source.output()) {
           case Output.Constant constant -> !filter.admits(constant.value());
-          case Output.Stored stored -> source.column() == null && !filter.admits(stored.missingValue());
+          case Output.Stored stored ->
+              source.column() == null && !filter.admits(stored.missingValue());
           case Output.Position _ -> false;
         };
     if (hopeless) {

@@ -14,6 +14,19 @@ import turntable.sql.type.TypeKind;
 final class JsonValues {
   private JsonValues() {}
 
+  /** About how many characters a value's JSON has beyond the value's own size. */
+  static long growthOf(Object value) {
+    return switch (value) {
+      case String text ->
+          text.chars().mapToLong(c -> c < ' ' ? 5 : c == '"' || c == '\\' ? 1 : 0).sum();
+      case byte[] bytes -> bytes.length;
+      case BigDecimal number -> number.scale();
+      // It is written without an exponent.
+      case Double number when number != 0 -> Math.abs(Math.getExponent(number)) / 3;
+      default -> 0;
+    };
+  }
+
   static Json ofMissing(Field field) {
     Object value = field.missingValue();
     return value == null ? Json.Literal.NULL : of(value, field.type().kind());

@@ -23,6 +23,9 @@ final class NestedReader implements ColumnReader {
   /** What an element or a field takes while a row is built, besides its value. */
   private static final int PART_BYTES = 64;
 
+  /** A character that JSON adds may take two bytes, in each of three copies. */
+  private static final int GROWTH_BYTES = 6;
+
   /** Memory is reserved in steps of this. */
   private static final int STEP_BYTES = 16 << 10;
 
@@ -182,7 +185,13 @@ final class NestedReader implements ColumnReader {
       case Field.Scalar(SqlType type) -> {
         Part<Object> scalar = scalar(column, type);
         yield new Part<>(
-            column, scalar.cursors(), () -> JsonValues.of(scalar.present().get(), type.kind()));
+            column,
+            scalar.cursors(),
+            () -> {
+              Object value = scalar.present().get();
+              charge(GROWTH_BYTES * JsonValues.growthOf(value));
+              return JsonValues.of(value, type.kind());
+            });
       }
       case Field.ListOf(Field.Shape element) ->
           list(requireForm(column, Form.LIST, "a list"), element);
@@ -257,9 +266,10 @@ final class NestedReader implements ColumnReader {
           List<Map.Entry<String, Json>> values = new ArrayList<>();
           for (int i = 0; i < fields.size(); i++) {
             String name = fields.get(i).name();
-            charge(PART_BYTES + name.length());
+            charge(PART_BYTES + name.length() + GROWTH_BYTES * JsonValues.growthOf(name));
             Part<Json> part = parts.get(i);
-            values.add(Map.entry(name, part == null ? missing.get(i) : readJson(part, column.defined())));
+            values.add(
+                Map.entry(name, part == null ? missing.get(i) : readJson(part, column.defined())));
           }
           if (witnessed) {
             cursors.getFirst().skip(column.depth());

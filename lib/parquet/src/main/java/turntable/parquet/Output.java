@@ -7,7 +7,10 @@ import turntable.sql.type.SqlType;
 public sealed interface Output {
   SqlType type();
 
-  /** A field's values, or its missing value if the file lacks it. With {@code asJson} a list too is jsonb. */
+  /**
+   * A field's values, or its missing value if the file lacks it. With {@code asJson} a list too is
+   * jsonb.
+   */
   record Stored(Field field, boolean asJson) implements Output {
     public Stored(Field field) {
       this(field, false);
@@ -19,7 +22,9 @@ public sealed interface Output {
     }
 
     @Nullable Object missingValue() {
-      return asJson && field.missingValue() != null ? JsonValues.ofMissing(field).text() : field.missingValue();
+      return asJson && field.missingValue() != null
+          ? JsonValues.ofMissing(field).text()
+          : field.missingValue();
     }
   }
 

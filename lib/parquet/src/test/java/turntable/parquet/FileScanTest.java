@@ -291,6 +291,21 @@ final class FileScanTest {
     assertThat(budget.reserved).isZero();
   }
 
+  /** Each would fit, if only its values were counted. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "list(repeat(chr(1), 10000)) FROM range(600)",
+        "list(repeat('a', 10000)::blob) FROM range(600)",
+        "list(1e308::double) FROM range(100000)"
+      })
+  void valuesThatGrowAsJsonAreCountedSo(String list) throws Exception {
+    openQuery("SELECT " + list, "");
+    assertThat(scan(stored(fields()), Selection.all())).hasSize(1);
+    List<Output> asJson = List.of(new Output.Stored(file.field(0), true));
+    assertFails(() -> scan(asJson, Selection.all()), SqlState.OUT_OF_MEMORY, "no memory");
+  }
+
   @Test
   void aScanThatFindsNothingCanBeCancelled() throws IOException {
     open("blind.parquet");
@@ -304,7 +319,8 @@ final class FileScanTest {
   void theFootersMarksAreReadOnlyAsItIsOpened() throws Exception {
     openQuery("SELECT {day: date '2020-01-01'} AS s", "");
     file.footer().setKey_value_metadata(Collections.singletonList(null));
-    assertThat(scan(stored(fields()), Selection.all())).containsExactly(List.of("{\"day\": \"2020-01-01\"}"));
+    assertThat(scan(stored(fields()), Selection.all()))
+        .containsExactly(List.of("{\"day\": \"2020-01-01\"}"));
   }
 
   /** Each field is sought among all the others. */
@@ -315,8 +331,16 @@ final class FileScanTest {
     Field struct = Field.named("s", new Field.Struct(List.of(Field.named("a", number))));
     budget.cancelled = true;
     assertFails(
-        () -> new NestedReader(file, file.columns().getFirst(), new Output.Stored(struct), 1,
-                (_, _) -> { throw new AssertionError("it went on"); }, budget),
+        () ->
+            new NestedReader(
+                file,
+                file.columns().getFirst(),
+                new Output.Stored(struct),
+                1,
+                (_, _) -> {
+                  throw new AssertionError("it went on");
+                },
+                budget),
         SqlState.QUERY_CANCELED,
         "cancelled");
   }

@@ -76,7 +76,10 @@ class OldCalendarTest {
     return FileColumn.allOf(footer).stream()
         .filter(column -> {
           try {
-            assertThat(decoded(FileType.of(column, OldCalendar.kindsIn(footer)), stored(column.name(), day)))
+            assertThat(
+                    decoded(
+                        FileType.of(column, OldCalendar.kindsIn(footer)),
+                        stored(column.name(), day)))
                 .isEqualTo(column.name().equals("day") ? day : TimeUnit.DAYS.toMicros(day));
             return false;
           } catch (SqlException e) {

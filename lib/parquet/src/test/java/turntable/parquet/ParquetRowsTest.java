@@ -173,7 +173,8 @@ final class ParquetRowsTest {
     FileMetaData footer = Footers.of(file);
     footer.getSchema().getLast().setPrecision(5).getLogicalType().getDECIMAL().setPrecision(5);
     Footers.replace(file, footer);
-    assertThat(read(file, List.of(SqlType.numeric(7, 2)))).containsExactly(List.of(new BigDecimal("12345.67")));
+    assertThat(read(file, List.of(SqlType.numeric(7, 2))))
+        .containsExactly(List.of(new BigDecimal("12345.67")));
   }
 
   /** Any other exception, or running out of memory, fails the test. */

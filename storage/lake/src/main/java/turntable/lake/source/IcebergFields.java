@@ -21,7 +21,7 @@ record IcebergFields(NameMapping mapping) {
         field.name(),
         mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
         shapeOf(field.type(), field.name()),
- initial == null ? null : IcebergFacts.valueOf(field.type(), initial));
+        initial == null ? null : IcebergFacts.valueOf(field.type(), initial));
   }
 
   private Field.Shape shapeOf(Type type, String name) {
