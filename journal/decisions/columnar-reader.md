@@ -55,3 +55,13 @@ Deltas lose 0.3 ns, since unpacking and adding up are now two loops. That is pai
 | Nested values are built one at a time | They become lists and jsonb text, which are boxed anyway. |
 | Floats have no upper bound | Writers leave NaN out of their statistics, and here it is the greatest value. |
 | Bounds of bytes count only if the footer names their order | Early writers compared them as signed. |
+
+## What the fuzz tests missed
+
+They change bytes of small files, so they never made a sound file that is costly. Files that were written to be so found two faults, and a comparison with a4f7e0ac a third.
+
+| File | What happened | Now |
+| --- | --- | --- |
+| 311 bytes: a list of 400 strings of 100,000 control characters, into `jsonb` | The proxy ran out of heap. Memory was reserved by the value's size, and its JSON was twelve times that. | The growth is reserved before the text is made. |
+| 650 KB: a struct of 30,000 fields, and as many marks in the footer | It ignored its time limit, since each leaf went through all the marks. | They are read once, and it is answered in 0.2 s. |
+| 12345.67 as `decimal(5,2)`, which PyArrow writes and reads | `22003`, though a4f7e0ac loaded it | `COPY` goes by the column's precision alone. A lake's scan still refuses it, since its plan trusts the type. |

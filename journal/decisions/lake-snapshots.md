@@ -20,6 +20,8 @@ A folder that belongs to Delta Lake, Hudi, Iceberg or a Spark stream is refused,
 **A wrong guess.** After a partition's source column was dropped, the test of deletes found rows that should have gone. The guess was that the library reads such partitions as NULL, and specs that knew every
 past field were built. They changed nothing. The library reads old values rightly, but *writes* NULL as the partition of a later delete, and its own planner then does not apply that delete either. The reader follows the planner.
 
+**Refusing version 3 does not keep defaults out.** PyIceberg writes a new column's `initial-default` into a table of version 2, and reads it for older files. Those rows were NULL here, so a field now carries that value.
+
 **PyIceberg 0.11.1 is no oracle for a NULL map of structs,** which it reads as an empty one. The file has a NULL.
 
 ## Size
