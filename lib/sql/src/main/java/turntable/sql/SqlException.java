@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** An error meant for the client. It has no stack trace, because bad input is routine. */
 public final class SqlException extends RuntimeException {
@@ -94,6 +95,13 @@ public final class SqlException extends RuntimeException {
    */
   public SqlException at(int position) {
     return position == 0 || fields.containsKey('P') ? this : with('P', Integer.toString(position));
+  }
+
+  /** Whether a client learns the same from both, about the fault and the values that had it. */
+  public boolean saysTheSameAs(SqlException other) {
+    return state == other.state
+        && getMessage().equals(other.getMessage())
+        && Objects.equals(fields.get('D'), other.fields.get('D'));
   }
 
   @Override

@@ -106,7 +106,7 @@ public final class RetracedRead implements BatchStream {
     return batch;
   }
 
-  /** A second run that gives other rows, as random() may have it, says nothing about the first. */
+  /** A second run with other rows or another error, as by random(), says nothing of the first. */
   private void putBackAfter(SqlException error) {
     Map<Long, Long> drawn = log.mark();
     log.goTo(Map.of());
@@ -116,9 +116,7 @@ public final class RetracedRead implements BatchStream {
         environment.checkCancelled();
       }
     } catch (SqlException own) {
-      if (own.state() == error.state()
-          && again.rows == given.rows
-          && again.digest == given.digest) {
+      if (own.saysTheSameAs(error) && again.rows == given.rows && again.digest == given.digest) {
         log.mark()
             .forEach((id, taken) -> environment.putBack(id, drawn.getOrDefault(id, 0L) - taken));
       }

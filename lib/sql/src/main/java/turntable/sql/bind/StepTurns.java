@@ -120,6 +120,8 @@ final class StepTurns {
       case Plan.Project project -> walk(project.input(), how, ofShared);
       case Plan.Filter filter -> walk(filter.input(), how, ofShared);
       case Plan.Limit limit -> walk(limit.input(), how.stopping(), ofShared);
+      case Plan.Window window when window.partition().isEmpty() && window.order().isEmpty() ->
+          walk(window.input(), how, ofShared);
       case Plan.Join join when join.lateral() -> {
         walk(join.left(), how, ofShared);
         walk(join.right(), how.later(), ofShared);

@@ -3,7 +3,6 @@ package turntable.engine.write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.SpareValues;
@@ -43,9 +42,6 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
   private static final Duration SLOW = Duration.ofMillis(200);
 
   final SnapshotWrite request;
-
-  /** How many rows come before the one at which a bulk draft has failed. */
-  private OptionalLong badRow = OptionalLong.empty();
 
   SnapshotPath(WriteRun run, SnapshotWrite request) {
     super(run);

@@ -48,7 +48,7 @@ final class UnusedDraws {
     } else if (!run.isSupplied()) {
       Map<Long, Long> all = draws.mark();
       draws.goTo(Map.of());
-      if (!failsAgain(run)) {
+      if (!failsAgain(run, error)) {
         draws.goTo(all);
       }
     }
@@ -58,8 +58,11 @@ final class UnusedDraws {
     return error.code().matches("(2[123]|44)...");
   }
 
-  /** Takes the rows one by one, at the write's snapshot. It locks nothing, and keeps nothing. */
-  private static boolean failsAgain(WriteRun run) {
+  /**
+   * Takes the rows one by one, at the write's snapshot. It locks nothing, and keeps nothing.
+   * Another error may come before the row whose values the client is shown, so it does not count.
+   */
+  private static boolean failsAgain(WriteRun run, SqlException first) {
     try (RowMemory memory = new RowMemory();
         BatchStream changes = run.execution().retrace(run.program().changes())) {
       LockedRows rows = new LockedRows(run, null);
@@ -71,7 +74,7 @@ final class UnusedDraws {
       }
       return false;
     } catch (SqlException error) {
-      return isOfOneRow(error);
+      return error.saysTheSameAs(first);
     } catch (AgainException _) {
       return false;
     }

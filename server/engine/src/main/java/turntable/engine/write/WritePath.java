@@ -3,9 +3,11 @@ package turntable.engine.write;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.apply.KeyLog;
 import turntable.engine.write.apply.LockedRows;
 import turntable.engine.write.apply.RowWrite;
@@ -19,12 +21,16 @@ import turntable.engineapi.Reply;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.net.EagerThreads;
+import turntable.sql.SqlException;
 import turntable.sql.plan.Program;
 
 /** Takes one write, which has its table, to its reply. This is what all kinds do alike. */
 abstract sealed class WritePath permits KeyedPath, SnapshotPath {
   final WriteRun run;
   final RowMemory memory = new RowMemory();
+
+  /** How many rows come before the one that has failed, if that tells how far it has drawn. */
+  OptionalLong badRow = OptionalLong.empty();
 
   /**
    * A write whose rows are all locked and changed in memory.
@@ -82,7 +88,15 @@ abstract sealed class WritePath permits KeyedPath, SnapshotPath {
     }
     LockedRows rows = lockedRows();
     RowWrite write = new RowWrite(run, rows);
-    Reply.Rows returned = rows.unlessFailing(() -> run.answer(change(proposals, rows, write)));
+    Reply.Rows returned;
+    try {
+      returned = rows.unlessFailing(() -> run.answer(change(proposals, rows, write)));
+    } catch (SqlException error) {
+      // Only a second run makes the draws of RETURNING for the earlier rows.
+      PlannedQuery returning = run.program().returning();
+      badRow = returning != null && returning.draws() ? OptionalLong.empty() : write.badRow();
+      throw error;
+    }
     return end(
         new Applied(rows, write, returned, write.count() == proposals.size(), rows.effect()));
   }

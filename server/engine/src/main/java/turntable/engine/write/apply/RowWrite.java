@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ public final class RowWrite {
   private final List<@Nullable Object[]> changed = new ArrayList<>();
   private final List<Long> ids = new ArrayList<>();
   private final Set<Long> done = new HashSet<>();
+
+  /** The new rows that it has dealt with, also those that met a conflict. */
+  private long inserts;
+
+  private boolean nextInsertFailed;
 
   public RowWrite(WriteRun run, LockedRows rows) {
     this.run = run;
@@ -64,7 +70,9 @@ public final class RowWrite {
       if (proposal.inserts()) {
         try {
           insert(proposal);
+          inserts++;
         } catch (SqlException error) {
+          nextInsertFailed = true;
           throw run.blame(error, changed.size());
         }
       } else if (proposal.action() == Program.Action.LOCK && !run.locksOnly()) {
@@ -89,8 +97,7 @@ public final class RowWrite {
       if (error.code().startsWith("23") && proposals.size() > 1) {
         for (int i = 0; i < proposals.size(); i++) {
           if (command == Program.Command.INSERT) {
-            Constraints.check(run, proposals.subList(i, i + 1), i);
-            apply(proposals.subList(i, i + 1));
+            insertAlone(proposals.get(i), i);
           } else if (command == Program.Command.UPDATE) {
             checkAfter(proposals.subList(0, i), proposals.get(i));
           }
@@ -98,6 +105,23 @@ public final class RowWrite {
       }
       throw error;
     }
+  }
+
+  private void insertAlone(Proposal insert, int place) {
+    try {
+      Constraints.check(run, List.of(insert), place);
+    } catch (SqlException error) {
+      nextInsertFailed = true;
+      throw error;
+    }
+    apply(List.of(insert));
+  }
+
+  /** For an INSERT that has failed at a known row, how many came before that. */
+  public OptionalLong badRow() {
+    return nextInsertFailed && run.program().command() == Program.Command.INSERT
+        ? OptionalLong.of(inserts)
+        : OptionalLong.empty();
   }
 
   /** Only rows that were also written earlier come first whichever way PostgreSQL scans. */
