@@ -37,6 +37,7 @@ public final class DrawLog {
     final NavigableMap<Long, Run> runs = new TreeMap<>();
     long size;
     long taken;
+    long kept;
     @Nullable Long before;
   }
 
@@ -104,8 +105,15 @@ public final class DrawLog {
     }
   }
 
+  /** From now on it never goes back before this mark, as those values may have been seen. */
+  public synchronized void keepUpTo(Map<Long, Long> mark) {
+    tracks.forEach(
+        (id, track) -> track.kept = Math.clamp(mark.getOrDefault(id, 0L), track.kept, track.taken));
+  }
+
   private static void goTo(Track track, long taken) {
-    track.taken = Math.clamp(taken, track.runs.isEmpty() ? 0 : track.runs.firstKey(), track.size);
+    long first = track.runs.isEmpty() ? 0 : track.runs.firstKey();
+    track.taken = Math.clamp(taken, Math.max(first, track.kept), track.size);
   }
 
   /** Whether it still has its first values, and has more than one of some sequence. */

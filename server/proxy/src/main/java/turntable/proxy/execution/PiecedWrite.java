@@ -667,10 +667,11 @@ final class PiecedWrite {
    * Writes a lot, and hands it on with what the writer returns. If a row fails, those before it are
    * written first, as far as anyone could tell.
    */
-  <T extends Unsent> void write(List<T> lot, BiConsumer<List<T>, Result> written) {
+  <T extends Unsent> void write(List<T> lot, BiConsumer<List<T>, Result> handler) {
     if (!computedAll) {
       run.beforeChange();
     }
+    BiConsumer<List<T>, Result> written = early == null ? handler : keepingDraws(handler);
     Function<List<T>, Result> attempt =
         part ->
             send(pieces.write(), part.stream().<@Nullable Object[]>map(Unsent::asSent).toList());
@@ -699,6 +700,23 @@ final class PiecedWrite {
       throw first.error();
     }
     written.accept(lot, result);
+  }
+
+  /**
+   * Written rows are shown even if a later one fails. What is drawn for them, as by RETURNING, may
+   * come after that one's traces, and must not be given back.
+   */
+  private <T extends Unsent> BiConsumer<List<T>, Result> keepingDraws(
+      BiConsumer<List<T>, Result> handler) {
+    Map<Long, Long> unsent = host.drawn().mark();
+    return (rows, result) -> {
+      try {
+        handler.accept(rows, result);
+      } finally {
+        rows.forEach(row -> host.drawn().keepUpTo(row.traces().draws()));
+        host.drawn().keepDrawnSince(unsent);
+      }
+    };
   }
 
   /** Keeps a written row for the client, if it gets any. */

@@ -103,6 +103,18 @@ public final class DrawnValues implements Draws {
     return transaction.get().sequences().log().mark();
   }
 
+  /** No failure gives back a value from before this mark. */
+  public void keepUpTo(Map<Long, Long> mark) {
+    transaction.get().sequences().log().keepUpTo(mark);
+  }
+
+  /** Nor one of a sequence that has been drawn from since this mark, up to its present value. */
+  public void keepDrawnSince(Map<Long, Long> mark) {
+    Map<Long, Long> moved = mark();
+    moved.entrySet().removeAll(mark.entrySet());
+    keepUpTo(moved);
+  }
+
   /** For a statement that fails, and has drawn since the mark only for rows that nobody sees. */
   public void giveBackAfter(Map<Long, Long> mark) {
     DrawLog log = transaction.get().sequences().log();
