@@ -23,15 +23,15 @@ So an engine only reports what it did not need, and the proxy gives it back once
 **What remains.** If another session has drawn meanwhile, the values leave a gap. To give them out later would break their order. They were drawn before the failure was known, so only the first option could prevent it.
 
 A write in `WITH` that has ended keeps its values too, if the write that reads it then fails. With nine rows and a bad third one, it has drawn nine where PostgreSQL draws three. Only writes that [take turns](../bugs/statements/draws-by-step.md) stop in time.
-Two cures were worked out, and neither was built. Running the whole statement again by turns takes round trips for each row, so a large one would need minutes to fail.
+It is the known issue `kept-draws`. Giving every such write turns was [tried, and was too slow](../bugs/statements/with-turns.md). Two other cures were not built. Running the whole statement again by turns takes round trips for each row, so a large one would need minutes to fail.
 Counting from the reader's bad row works only if it maps rows one to one, and needs each engine to report that row and the whole range that it drew.
 
 ## Which values
 
 | Statement | How |
 | --- | --- |
-| A large insert or a `COPY` that draws once for each row | From the number of the bad row. `BulkDraft` now finds the first, among checks, stored keys and the load's own duplicates. |
-| Any other write on an engine | It runs again, row by row, on the same values and without locks (`UnusedDraws`). What is left when it fails again goes back. |
+| An insert or a `COPY` that draws once for each row | From the number of the bad row. `BulkDraft` now finds the first, among checks, stored keys and the load's own duplicates. |
+| Any other write on an engine | It runs again, row by row, on the same values and without locks (`UnusedDraws`). What is left goes back, if it fails with [the same error](../bugs/statements/shown-values-given-back.md). |
 | A read | Likewise (`RetracedRead`), but only if both runs gave the same rows, since the first run's may have been seen |
 | A write with triggers or functions | Each waiting row keeps a mark (`Traces`), and the bad row is found by halving, as it was for notices |
 | Real Spark | The stand-in, which confirms Spark's errors anyway, takes Spark's values again |

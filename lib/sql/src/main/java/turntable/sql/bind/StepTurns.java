@@ -1,6 +1,7 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -69,17 +70,38 @@ final class StepTurns {
 
   /** The same steps, with their turns. */
   static List<Step> assigned(List<Step> steps) {
-    return steps.stream().anyMatch(StepTurns::leavesTraces)
-        ? new StepTurns(steps).assign()
-        : steps;
-  }
-
-  private static boolean leavesTraces(Step step) {
-    return !drawsOf(step).isEmpty() || step.statement().program().fires() != null;
+    long drawing = steps.stream().filter(step -> !drawsOf(step).isEmpty()).count();
+    return drawing > 1 && mayInterleave(steps) ? new StepTurns(steps).assign() : steps;
   }
 
   private static Set<Expr> drawsOf(Step step) {
     return SharedDraws.draws(step.statement().program());
+  }
+
+  /**
+   * Locks and {@code currval} have rules of their own between steps, and a step that leaves alone
+   * the rows of an earlier one needs them all.
+   */
+  private static boolean mayInterleave(List<Step> steps) {
+    Set<Integer> touched = new HashSet<>();
+    for (Step step : steps) {
+      Program<Plan> program = step.statement().program();
+      boolean follows = step.touches() >= 0 && !touched.add(step.touches());
+      if (step.locksOnly()
+          || (program instanceof Program.Write<Plan> write && write.subqueryLock() != null)
+          || program.queries().stream()
+              .anyMatch(query ->
+                  Plans.anyExpression(
+                      query,
+                      expr ->
+                          RowsInStep.isLastValue(expr)
+                              || (follows
+                                  && expr instanceof Expr.Parameter parameter
+                                  && parameter.index() == step.touches())))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void walk(Plan node, Reading how, Map<Integer, List<Reading>> ofShared) {
@@ -100,7 +122,7 @@ final class StepTurns {
       case Plan.Limit limit -> walk(limit.input(), how.stopping(), ofShared);
       case Plan.Window window when window.partition().isEmpty() && window.order().isEmpty() ->
           walk(window.input(), how, ofShared);
-      case Plan.Join join when join.lateral() || join.condition() instanceof Expr.Constant -> {
+      case Plan.Join join when join.lateral() -> {
         walk(join.left(), how, ofShared);
         walk(join.right(), how.later(), ofShared);
       }
@@ -140,10 +162,12 @@ final class StepTurns {
     Set<Integer> askers = new HashSet<>();
     for (int i = steps.size() - 1; i >= 0; i--) {
       Set<Integer> own = withInputs(i);
-      boolean traces = own.stream().map(steps::get).anyMatch(StepTurns::leavesTraces);
+      Set<Expr> drawn = new HashSet<>();
+      own.forEach(each -> drawn.addAll(drawsOf(steps.get(each))));
       List<Integer> rivals =
           IntStream.range(0, steps.size())
-              .filter(other -> traces && !own.contains(other))
+              .filter(other ->
+                  !own.contains(other) && !Collections.disjoint(drawn, drawsOf(steps.get(other))))
               .boxed()
               .toList();
       turns[i] = Turn.AT_ONCE;

@@ -285,9 +285,10 @@ public final class StepRunner {
     boolean mayMove =
         plan.sessionValues().calls().stream()
             .noneMatch(each -> Exprs.any(each, RowsInStep::isLastValue));
-    return (takesTurns && step.step().asks())
-            || (mayMove
-                && (late.anyWaitsFor(plan) || (plan.writes() && earlyOf(step, call) != null)))
+    return mayMove
+            && ((takesTurns && step.step().asks())
+                || late.anyWaitsFor(plan)
+                || (plan.writes() && earlyOf(step, call) != null))
         ? plan.inProxy()
         : plan;
   }
