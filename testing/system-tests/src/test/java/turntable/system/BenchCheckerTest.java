@@ -1,6 +1,7 @@
 package turntable.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.util.List;
@@ -16,8 +17,11 @@ import picocli.CommandLine;
 import turntable.bench.Bench;
 import turntable.bench.BenchOptions;
 import turntable.bench.Report;
+import turntable.bench.client.Client;
 import turntable.bench.data.Dataset;
 import turntable.bench.data.LedgerTable;
+import turntable.bench.payment.Course;
+import turntable.bench.payment.Payments;
 import turntable.bench.payment.Style;
 import turntable.client.Endpoint;
 
@@ -153,6 +157,7 @@ class BenchCheckerTest {
           not_saved   | INSERT ON payments | RAISE unique_violation                                          | the acknowledged payment
           overdrawing | UPDATE ON accounts | NEW.cents := greatest(NEW.cents, 0)                             | overdraws no account
           old_stamp   | UPDATE ON accounts | NEW.changed_at := OLD.changed_at                                | the history of account
+          lost_stamp  | INSERT ON history  | SET session_replication_role = replica; UPDATE lost_stamp.accounts SET changed_at = NULL WHERE id = NEW.account; RESET session_replication_role | the stamp of account
           lost_change | INSERT ON history  | IF mod(NEW.id, 100) = 0 THEN RETURN NULL; END IF                | the history of account
           any_parent  | INSERT ON entries  | NEW.account := abs(NEW.account)                                 | passes its foreign key
           no_parent   | INSERT ON entries  | IF NEW.id = 90 THEN NEW.account := -1; END IF                   | lacks a parent
@@ -173,5 +178,26 @@ class BenchCheckerTest {
     }
     assertThat(run(schema, 2, "PAYMENTS").examples())
         .anyMatch(example -> example.startsWith("WRONG") && example.contains(complaint));
+  }
+
+  /** The 50th customer can afford one such payment, and not two. */
+  @ParameterizedTest
+  @EnumSource(names = {"ROLLED_BACK", "MISSING_PARENT"})
+  void catchesAnOverdraftThatIsNotSaved(Course course) throws Exception {
+    String schema = course.name().toLowerCase(Locale.ROOT);
+    try (Connection connection = postgres.connect();
+        Client client = new Client(postgres.endpoint(), 0, List.of(), true, null)) {
+      Endpoint.executeRetrying(connection, "CREATE SCHEMA " + schema);
+      Payments payments = new Payments(connection, schema, Style.PIECE, false);
+      for (Course each : List.of(course, Course.PLAIN, course)) {
+        payments.send(client, payments.order(50, 1, 3_000, each));
+      }
+      payments.audit(connection);
+      Endpoint.executeRetrying(
+          connection, "ALTER TABLE " + schema + ".accounts DROP CONSTRAINT accounts_cents_check");
+      payments.send(client, payments.order(50, 1, 3_000, course));
+      assertThatThrownBy(() -> payments.audit(connection))
+          .hasMessageContaining("overdraws no account");
+    }
   }
 }

@@ -24,6 +24,7 @@ public final class Order {
       long savedBy,
       long declinedBy,
       boolean doubted,
+      boolean lackedParent,
       @Nullable Receipt receipt) {}
 
   private final UUID key;
@@ -37,6 +38,7 @@ public final class Order {
   private long savedBy = NEVER;
   private long declinedBy = NEVER;
   private boolean doubted;
+  private boolean lackedParent;
   private @Nullable Receipt receipt;
 
   Order(UUID key, int payer, int payee, int cents, Course course) {
@@ -97,8 +99,13 @@ public final class Order {
     doubted = true;
   }
 
+  synchronized void lackedParent() {
+    WrongAnswer.expect(Course.MISSING_PARENT, course, () -> this + " lacks a parent");
+    lackedParent = true;
+  }
+
   synchronized Heard heard() {
-    return new Heard(sentAt, paidBy, savedBy, declinedBy, doubted, receipt);
+    return new Heard(sentAt, paidBy, savedBy, declinedBy, doubted, lackedParent, receipt);
   }
 
   @Override

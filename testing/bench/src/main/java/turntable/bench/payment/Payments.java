@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
 import turntable.client.Endpoint;
 
@@ -70,9 +69,7 @@ public final class Payments {
       switch (e.getSQLState()) {
         case DUPLICATE_KEY -> order.foundSaved(clock.incrementAndGet());
         case CHECK_VIOLATION -> order.declined(clock.incrementAndGet());
-        case MISSING_PARENT ->
-            WrongAnswer.expect(
-                Course.MISSING_PARENT, order.course(), () -> order + " lacks a parent");
+        case MISSING_PARENT -> order.lackedParent();
         case null, default -> {
           if (Endpoint.isDoubt(e) && !Endpoint.isHandOver(e)) {
             order.doubted();

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Audit;
 import turntable.bench.payment.Order.Heard;
@@ -29,6 +30,7 @@ final class Replay {
   private final Standing opening;
   private final List<Order> orders;
   private final long[] balances;
+  private final @Nullable OffsetDateTime[] stamps;
   private final BitSet saved = new BitSet();
   private final boolean hasTriggers;
   private final History history = new History();
@@ -50,6 +52,7 @@ final class Replay {
     this.opening = opening;
     this.orders = orders;
     balances = opening.balances().clone();
+    stamps = opening.stamps().clone();
     lastDrawn = lastEntry = opening.lastEntry();
     orders.stream()
         .filter(order -> !order.course().commits() && order.heard().receipt() != null)
@@ -80,8 +83,10 @@ final class Replay {
       }
       playUndoneBefore(Long.MAX_VALUE);
       verifyAnswers();
-      verifyClosing(Standing.read(connection, schema));
+      Standing closing = Standing.read(connection, schema);
+      verifyClosing(closing);
       history.verify(statement, schema, opening.lastHistory());
+      verifyStamps(closing);
     }
   }
 
@@ -89,6 +94,7 @@ final class Replay {
     expect(true, madeAt != null, () -> "entry " + lastEntry + " has its idempotency key");
     if (hasTriggers) {
       history.add(account, balances[account] - cents, balances[account], requireNonNull(madeAt));
+      stamps[account] = madeAt;
     }
   }
 
@@ -105,6 +111,7 @@ final class Replay {
             balances[account] + order.change(posting),
             receipt.balances()[posting],
             () -> "the balance of account " + account + " returned by the rolled-back " + order);
+        expect(true, receipt.balances()[posting] >= 0, () -> order + " overdraws no account");
       }
     }
   }
@@ -165,7 +172,10 @@ final class Replay {
     takeTurn(order, heard.savedBy());
   }
 
-  /** Customers only pay, so a debit is rightly declined if those sent by then left too little. */
+  /**
+   * Customers only pay. So a debit is rightly declined if those sent by then left too little, and
+   * rightly passes only if those saved before it left enough.
+   */
   private void verifyAnswers() {
     Map<Integer, List<Order>> paidBy = new HashMap<>();
     saved.stream()
@@ -177,15 +187,25 @@ final class Replay {
       if (heard.savedBy() != NEVER) {
         expect(true, saved.get(number), () -> "the acknowledged " + order + " is saved");
       }
+      List<Order> payersOthers = paidBy.getOrDefault(order.account(0), List.of());
       if (heard.declinedBy() != NEVER) {
         expect(false, saved.get(number), () -> "the declined " + order + " is saved");
-        long left = opening.balances()[order.account(0)] + order.change(0);
-        for (Order paid : paidBy.getOrDefault(order.account(0), List.of())) {
-          left += paid.heard().sentAt() < heard.declinedBy() ? paid.change(0) : 0;
-        }
+        long left = leftAfter(order, payersOthers, paid -> paid.sentAt() < heard.declinedBy());
         expect(true, left < 0, () -> "the declined " + order + " would have overdrawn");
       }
+      if (heard.lackedParent()) {
+        long left = leftAfter(order, payersOthers, paid -> paid.savedBy() < heard.sentAt());
+        expect(true, left >= 0, () -> order + ", which lacked a parent, overdraws no account");
+      }
     }
+  }
+
+  private long leftAfter(Order order, List<Order> payersOthers, Predicate<Heard> cameFirst) {
+    long left = opening.balances()[order.account(0)] + order.change(0);
+    for (Order paid : payersOthers) {
+      left += cameFirst.test(paid.heard()) ? paid.change(0) : 0;
+    }
+    return left;
   }
 
   private void verifyClosing(Standing closing) {
@@ -195,6 +215,13 @@ final class Replay {
     for (int account = 0; account < balances.length; account++) {
       int id = account;
       expect(balances[id], closing.balances()[id], () -> "the closing balance of account " + id);
+    }
+  }
+
+  private void verifyStamps(Standing closing) {
+    for (int account = 0; account < stamps.length; account++) {
+      int id = account;
+      expect(stamps[id], closing.stamps()[id], () -> "the stamp of account " + id);
     }
   }
 }

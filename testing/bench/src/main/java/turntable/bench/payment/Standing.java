@@ -4,16 +4,27 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.OffsetDateTime;
+import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Audit;
 
 /** What the tables hold while no payment is under way. */
-record Standing(long[] balances, long keys, long entries, long lastEntry, long lastHistory) {
+record Standing(
+    long[] balances,
+    @Nullable OffsetDateTime[] stamps,
+    long keys,
+    long entries,
+    long lastEntry,
+    long lastHistory) {
   static Standing read(Connection connection, String schema) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       long[] balances = new long[PaymentTables.ACCOUNTS];
-      ResultSet accounts = Audit.query(statement, "SELECT id, cents FROM " + schema + ".accounts");
+      @Nullable OffsetDateTime[] stamps = new OffsetDateTime[PaymentTables.ACCOUNTS];
+      ResultSet accounts =
+          Audit.query(statement, "SELECT id, cents, changed_at FROM " + schema + ".accounts");
       while (accounts.next()) {
         balances[accounts.getInt(1)] += accounts.getLong(2);
+        stamps[accounts.getInt(1)] = accounts.getObject(3, OffsetDateTime.class);
       }
       ResultSet totals =
           Audit.query(
@@ -22,7 +33,12 @@ record Standing(long[] balances, long keys, long entries, long lastEntry, long l
                   .formatted(schema));
       totals.next();
       return new Standing(
-          balances, totals.getLong(1), totals.getLong(2), totals.getLong(3), totals.getLong(4));
+          balances,
+          stamps,
+          totals.getLong(1),
+          totals.getLong(2),
+          totals.getLong(3),
+          totals.getLong(4));
     }
   }
 }
