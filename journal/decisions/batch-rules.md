@@ -14,9 +14,11 @@ So the protocol was modelled first. Nothing here is built yet.
 | A decision is used only if the read point has its definitions | `NO_CHECK_OF_DECISION` | A statement runs on a revoked right |
 | An answer names its statement, and not only its session's slot | `NO_NUMBERING` | After a cancel, the next statement gets the old one's rows |
 
+One round is under way at a time, and a session's own settings never change. The model does not show that every read is answered, since a session may always cancel.
+
 ## Writes
 
-`testing/model/batches.pml` has two guarded debits in one frame, a client that holds a row, and any two of a flip, a crash and a revoked right. All 46,742 states hold.
+`testing/model/batches.pml` has two guarded debits in one frame, a client that holds a row, and any two of a flip, a crash and a revoked right. All 192,380 states hold.
 
 | Rule | Taken out by | What Spin then finds |
 | --- | --- | --- |
@@ -25,8 +27,12 @@ So the protocol was modelled first. Nothing here is built yet.
 | A handle is good only for the start of the engine that gave it | `NO_INCARNATION` | Another plan runs |
 | Each commit carries the definitions that its decision rests on | `NO_PREMISES` | A write commits on a revoked right |
 | A statement that changes nothing is an empty link, and is answered at its outcome | `NO_CONFIRMING`, `NO_WAITING` | A false "0 rows" from a stale writer, or from a debit that never commits |
+| That link has an id of its own | `NO_OWN_ID` | The writer's answer is lost, the proxy finds the id committed, and a debit that never was is acknowledged |
 | A statement that would wait for a lock is handed back, and the rest go on | `NO_SETTING_ASIDE` | A deadlock that PostgreSQL lacks |
 | The fence, the order of a chain and the check of rows, as for any commit | `NO_FENCE`, `NO_ORDER`, `NO_ROWS` | A stale epoch; a lost update |
+
+The first model lacked `NO_OWN_ID`, because its proxy could read the writer's memory. A resolved id says only that something committed, which the proxy takes for one changed row.
+Any other answer, such as `RETURNING` rows, must [reach it first](one-piece-commits.md#lost-answers) or be rebuilt from the table's history. That is not modelled here.
 
 ## One commit for a batch, or one for each statement
 

@@ -13,7 +13,7 @@ That halves a pipeline's rate. A stored function is refused a partner altogether
 The partner's part is then an ordinary link, and the catalog needs no new check. The price is that a link which reaches the log before the guest link that it follows is rejected and runs again.
 So a writer should hold its own commits back until the guest links before them are decided, for a bounded time. The model allows any such delay.
 
-`testing/model/partners.pml` has two pieces, each led by either writer, a third client, and any two flips or crashes. All 12.9 million states hold, in 72 s; CI checks it with one flip or crash.
+`testing/model/partners.pml` has two pieces, each led by either writer, a third client, and any two flips or crashes. All 6.5 million states hold; CI checks it with one flip or crash.
 `OVERLAP` shows that a piece does commit on top of one that was pending.
 
 | Rule | Taken out by | What Spin then finds |
@@ -24,8 +24,12 @@ So a writer should hold its own commits back until the guest links before them a
 | The catalog checks such rows too | `NO_CHECK_OF_READS` | The same, after a crash |
 | A holder that goes statement by statement waits for guest links | `NO_SETTLING` | `40001` with no fault |
 | A partner resolves a guest link of which it hears nothing | `NO_RESOLVING` | That holder waits for ever |
+| A commit carries the guest link that was made under its id | `NO_SENDING_BOTH` | The next link rests on a change that was never saved |
 | A resolved id never applies | `NO_ID_MEMORY` | `40001` with no fault |
 | A restarted writer starts a new chain | `NO_NEW_CHAIN` | A lost update |
 
-Not modelled: batches of several pieces, and the exchange by which the two writers agree on errors and passed rows. In the model a piece whose leader's step fails is never sent, which rejects the links behind it.
+The catalog knows only whether the *id* that a link follows has committed. So a leader that [undoes the piece](undone-pieces.md) or runs it again, once the guest link is made, must use a new id and cancel the old one.
+
+Not modelled: whether rejected pieces ever get through, batches of several pieces, and the exchange by which the two writers agree on errors and passed rows. In the model a piece whose leader's step fails is never sent, which rejects the links behind it.
 With one failure in a hundred that would throw away most batches, so the partner must make its links only after that exchange, as it makes its seals today.
+Its read and its link are then two steps, where the model has one, so it must check at the second that its chain has not ended (`NO_CHECK_AT_APPEND` in `pieces.pml`).

@@ -9,7 +9,7 @@ One such in a hundred about halves everyone's rate. A first prototype that answe
 | Wait for the links before it, and send nothing to the log | A deposed writer answers from old rows (`NO_CONFIRMING`), and the serial that the client saw is given again (`NO_LASTING_DRAW`) |
 | An empty link on the chain, whose commit draws the serials | Chosen. It costs what a saved piece does, and holds the row no longer. |
 
-`testing/model/undone.pml` has two pieces, a client that inserts the parent and draws, a cancel, and a writer that is deposed without knowing. All 165,274 states hold. With three pieces the search did not end in 100 s.
+`testing/model/undone.pml` has two pieces, a client that inserts the parent and draws, a cancel, and a writer that is deposed without knowing. All 221,657 states hold. With three pieces the first model's search did not end in 100 s.
 
 | Rule | Taken out by | What Spin then finds |
 | --- | --- | --- |
@@ -18,7 +18,12 @@ One such in a hundred about halves everyone's rate. A first prototype that answe
 | The error takes the place of its statement's answer | `NO_REPLACING` | Unsaved work is acknowledged |
 | Answers wait for the outcome | `NO_WAITING` | A serial is given twice |
 | The empty commit is fenced | `NO_CONFIRMING` | The piece misses an acknowledged commit |
+| It names the missing parent's table too | `NO_NAMING_PARENTS` | A deposed writer misses a parent that was acknowledged |
+| It has an id of its own | `NO_OWN_ID` | The answers are lost, the proxy finds the id committed, and unsaved work is acknowledged |
 | It is a link, and falls with those before it | `NO_EMPTY_LINK` | A dirty read |
 | It draws what the client was told | `NO_LASTING_DRAW` | A serial is given twice |
 
 The lock on the missing key is easy to miss. The parent *was* missing when the writer looked. But the fee that the piece read belongs to a link that had not committed by then, and the parent can commit first.
+
+The first model lacked two of these rules. Its catalog rejected every commit of a deposed writer, where the real one does so only if another writer has committed to a table that the commit names.
+And its answers were never lost. Both tables still have one writer here; for two, see [guest links](guest-links.md).

@@ -3,8 +3,8 @@
  *
  * Two sessions each send a debit of one row, which may not overdraw it. The proxy carries out a decision that it made earlier: the plan's
  * handle at the writer, and the definitions that gave the right to run it. Each statement has its own commit id, which the proxy chose.
- * The frame may be late, and the proxy may give up on either statement at any time. A third client holds the row in a transaction, and
- * waits for the first session. The right may be revoked, the table may flip, and the writer may crash.
+ * The frame may be late, and the proxy may give up on either statement at any time, even one that has committed. A third client holds
+ * the row in a transaction, and waits for the first session. The right may be revoked, the table may flip, and the writer may crash.
  * Define a NO_... name to take one rule out.
  */
 #define SESSIONS 2
@@ -18,6 +18,9 @@ byte tenure, balance = 1, version, lastChain, otherAt;
 bool revoked;
 mtype outcome[SESSIONS] = none;
 
+/* What the catalog said of a statement's id when its proxy gave up. */
+mtype resolved[SESSIONS] = none;
+
 /* The writer. It numbers the plans that are registered with it afresh at each start. */
 byte writerTenure, incarnation, chain = 1, head = NOBODY, knownBalance = 1, knownVersion;
 mtype planOfHandle = debit;
@@ -28,16 +31,22 @@ bool held;
 /* A statement that would overdraw the row is an empty link. */
 typedef Link { bool appended, changes; mtype plan; byte tenure, read, base, chain, follows };
 Link link[SESSIONS];
-bool inFrame[SESSIONS], answered[SESSIONS], revokedAtStart[SESSIONS];
+#ifdef NO_OWN_ID
+#define hasStatementsId(id) true
+#else
+#define hasStatementsId(id) link[id].changes
+#endif
+bool inFrame[SESSIONS], answered[SESSIONS], revokedAtStart[SESSIONS], emptySinceStart[SESSIONS];
 mtype reply[SESSIONS] = none;
-byte applied[SESSIONS], balanceAtStart[SESSIONS];
+byte applied[SESSIONS];
 
 inline endChain() {
   head = NOBODY; chain++
 }
 
 inline change(by, amount) {
-  otherAt = (by == lastChain -> otherAt : version); lastChain = by; version++; balance = balance + amount
+  otherAt = (by == lastChain -> otherAt : version); lastChain = by; version++; balance = balance + amount;
+  emptySinceStart[0] = emptySinceStart[0] || balance == 0; emptySinceStart[1] = emptySinceStart[1] || balance == 0
 }
 
 inline generalPath() {
@@ -47,26 +56,32 @@ inline generalPath() {
   fi
 }
 
+inline answer(rows) {
+  assert(applied[_pid] == rows);             /* what is acknowledged is saved */
+  assert(rows > 0 || emptySinceStart[_pid])  /* "0 rows" was true at some moment of the statement */
+}
+
 active [SESSIONS] proctype session() {
-  atomic { inFrame[_pid] = true; revokedAtStart[_pid] = revoked; balanceAtStart[_pid] = balance }
+  atomic { inFrame[_pid] = true; revokedAtStart[_pid] = revoked; emptySinceStart[_pid] = balance == 0 }
   if
-  :: atomic { reply[_pid] == handedBack -> generalPath() }
+  :: atomic { reply[_pid] == handedBack || outcome[_pid] == rejected || resolved[_pid] == rejected -> generalPath() }
 #ifdef NO_WAITING
-  :: atomic { link[_pid].appended && !link[_pid].changes -> assert(balance == 0 || balanceAtStart[_pid] == 0) }
+  :: atomic { link[_pid].appended && !link[_pid].changes -> answer(0) }
 #endif
-  :: atomic { outcome[_pid] == rejected -> generalPath() }
-  :: atomic { outcome[_pid] == committed -> assert(applied[_pid] == link[_pid].changes) }
+  :: atomic { outcome[_pid] == committed -> answer(link[_pid].changes) }
+  /* The writer's answer is lost, and the catalog says only that the id committed. */
+  :: atomic { resolved[_pid] == committed -> answer(1) }
   fi;
   answered[_pid] = true
 }
 
 /* The proxy stops waiting for the writer. It never does so for the first session while the third client waits, which takes no fault. */
 inline giveUp(id) {
-  inFrame[id] && outcome[id] == none && reply[id] == none && !held ->
+  inFrame[id] && !answered[id] && resolved[id] == none && reply[id] == none && !held ->
 #ifdef NO_RESOLVING
   reply[id] = handedBack
 #else
-  outcome[id] = rejected
+  resolved[id] = (outcome[id] == committed && hasStatementsId(id) -> committed : rejected)
 #endif
 }
 
@@ -108,14 +123,13 @@ active proctype holder() {
 }
 
 inline apply(id) {
-#ifdef NO_ID_MEMORY
-  link[id].appended && outcome[id] != committed ->
-#else
   link[id].appended && outcome[id] == none ->
-#endif
   if
 #ifdef NO_CONFIRMING
-  :: !link[id].changes -> assert(balance == 0 || balanceAtStart[id] == 0); outcome[id] = committed
+  :: !link[id].changes -> outcome[id] = committed
+#endif
+#ifndef NO_ID_MEMORY
+  :: resolved[id] == rejected && hasStatementsId(id) -> outcome[id] = rejected
 #endif
 #ifndef NO_FENCE
   :: link[id].tenure != tenure -> outcome[id] = rejected

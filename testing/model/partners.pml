@@ -78,13 +78,16 @@ active [PIECES] proctype piece() {
   :: atomic { !locked[leader] -> append(_pid, leader, true); sent[_pid] = true; leader = 0 }
   /* The leader's own step fails or must wait, or the leader dies. The piece is never sent. */
   :: leader = 0
+#ifdef NO_SENDING_BOTH
+  /* The leader undoes the piece, or runs it again, and commits under the same id without the guest link. */
+  :: atomic { !locked[leader] -> part(_pid, !leader).made = false; append(_pid, leader, false); sent[_pid] = true; leader = 0 }
+#endif
   fi
 }
 
 active proctype third() {
-  bool table;
+  bool table = 0; /* The two tables are alike. */
   byte read, base;
-  select(table : 0 .. 1);
   if
   :: atomic { append(LONE, table, true); sent[LONE] = true }
   :: locked[table] = true;
@@ -108,7 +111,6 @@ active proctype third() {
   fi
 }
 
-#define isGuest(id, table) (id != LONE && !part(id, table).changes)
 #define fenced(id, table) (part(id, table).made && part(id, table).epoch != epoch[table])
 #define orphaned(id, table) (part(id, table).linked && part(id, table).follows != NOBODY && outcome[part(id, table).follows % WORKS] != committed)
 #define overtaken(id, table) (part(id, table).linked && outsiderAfter(table, part(id, table).chain, part(id, table).base))
@@ -141,7 +143,7 @@ inline apply(id) {
   :: orphaned(id, 0) || orphaned(id, 1) -> outcome[id] = rejected
 #endif
 #ifdef NO_CHECK_OF_READS
-  :: (overtaken(id, 0) && !isGuest(id, 0)) || (overtaken(id, 1) && !isGuest(id, 1)) -> outcome[id] = rejected
+  :: (overtaken(id, 0) && part(id, 0).changes) || (overtaken(id, 1) && part(id, 1).changes) -> outcome[id] = rejected
 #else
   :: overtaken(id, 0) || overtaken(id, 1) -> outcome[id] = rejected
 #endif

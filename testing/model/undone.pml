@@ -12,7 +12,11 @@
 
 mtype = { none, committed, rejected };
 
-/* The catalog. A tenure ends at a flip or a failure. */
+/* The catalog rejects a commit only if a table that it names has had one under the other tenure. Each table has a bit for each tenure. */
+#define FEES 0
+#define PARENTS 1
+byte broken[2];
+#define isBroken(table, under) ((broken[table] >> under) & 1)
 byte tenure, fee, serials, feeWhenParentCame = NEVER;
 mtype outcome[PIECES] = none;
 #define parent (feeWhenParentCame != NEVER)
@@ -21,11 +25,15 @@ mtype outcome[PIECES] = none;
 byte writerTenure, head = NOBODY, knownFee, knownSerials, glances;
 bool knownParent;
 
-typedef Link { bool appended, saved, lacksParent, checked; byte tenure, fee, feeAfter, serial, follows };
+typedef Link { bool appended, saved, lacksParent, namesParents; byte tenure, fee, feeAfter, serial, follows };
 Link link[PIECES];
 
 /* What clients have been told. */
 byte given;
+
+inline commitTo(table, under) {
+  broken[table] = broken[table] | 1 << (1 - under)
+}
 
 inline catchUp() {
   if
@@ -36,7 +44,7 @@ inline catchUp() {
 
 active [PIECES] proctype piece() {
   byte feeAtStart;
-  bool parentAtStart, commits, toldOfError;
+  bool parentAtStart, commits, toldOfError, lost;
   atomic { feeAtStart = fee; parentAtStart = parent; select(commits : 0 .. 1) }
   atomic {
     catchUp();
@@ -45,6 +53,11 @@ active [PIECES] proctype piece() {
     link[_pid].serial = (head == NOBODY -> knownSerials : link[head % PIECES].serial) + 1;
     link[_pid].lacksParent = _pid > 0 && !knownParent;
     link[_pid].saved = commits && !link[_pid].lacksParent;
+#ifdef NO_NAMING_PARENTS
+    link[_pid].namesParents = _pid > 0 && link[_pid].saved;
+#else
+    link[_pid].namesParents = _pid > 0;
+#endif
 #ifdef NO_UNDOING
     link[_pid].feeAfter = link[_pid].fee + 1;
 #else
@@ -65,8 +78,16 @@ active [PIECES] proctype piece() {
     outcome[_pid] != none ->
 #endif
     glances = glances & ~(1 << _pid);
+    /* If its writer has gone, the answers may be lost. The proxy then resolves the piece's id, and takes a commit for a success. */
+    if
+    :: link[_pid].tenure != tenure -> lost = true; toldOfError = false
+    :: skip
+    fi;
     if
     :: outcome[_pid] == rejected /* It runs again, and its client has heard nothing. */
+#ifndef NO_OWN_ID
+    :: lost && !link[_pid].saved /* An empty link has another id, so the piece's is cancelled. */
+#endif
     :: else ->
       assert(link[_pid].saved == (commits && !toldOfError));  /* what is acknowledged is saved */
       assert(link[_pid].fee >= feeAtStart);                   /* it sees every earlier commit */
@@ -76,13 +97,13 @@ active [PIECES] proctype piece() {
       assert((given & 1 << link[_pid].serial) == 0);          /* no serial is given twice */
       given = given | 1 << link[_pid].serial
     fi;
-    feeAtStart = 0; parentAtStart = false; commits = false; toldOfError = false
+    feeAtStart = 0; parentAtStart = false; commits = false; toldOfError = false; lost = false
   }
 }
 
 /* The present writer serves this client, and a deposed one's glances do not hold it up. */
 active proctype other() {
-  atomic { glances == 0 || writerTenure != tenure -> feeWhenParentCame = fee }
+  atomic { glances == 0 || writerTenure != tenure -> feeWhenParentCame = fee; commitTo(PARENTS, tenure) }
   atomic {
     serials++;
     assert((given & 1 << serials) == 0);
@@ -90,13 +111,15 @@ active proctype other() {
   }
 }
 
+#define fenced(id) (isBroken(FEES, link[id].tenure) || link[id].namesParents && isBroken(PARENTS, link[id].tenure))
+
 inline apply(id) {
   link[id].appended && outcome[id] == none ->
   if
 #ifdef NO_CONFIRMING
-  :: link[id].saved && link[id].tenure != tenure -> outcome[id] = rejected
+  :: link[id].saved && fenced(id) -> outcome[id] = rejected
 #else
-  :: link[id].tenure != tenure -> outcome[id] = rejected
+  :: fenced(id) -> outcome[id] = rejected
 #endif
 #ifdef NO_EMPTY_LINK
   :: link[id].saved && link[id].follows != NOBODY && outcome[link[id].follows % PIECES] != committed -> outcome[id] = rejected
@@ -107,7 +130,7 @@ inline apply(id) {
   :: link[id].serial <= serials -> outcome[id] = rejected
   :: else ->
     assert(!link[id].saved || link[id].fee == fee); /* no lost update */
-    fee = fee + link[id].saved; outcome[id] = committed;
+    fee = fee + link[id].saved; outcome[id] = committed; commitTo(FEES, link[id].tenure);
 #ifdef NO_LASTING_DRAW
     serials = (link[id].saved -> link[id].serial : serials)
 #else
@@ -124,7 +147,7 @@ end:
   :: d_step { link[0].appended && outcome[0] == none -> outcome[0] = rejected } /* Its proxy cancels it. */
   :: d_step { head != NOBODY && outcome[head % PIECES] == rejected -> head = NOBODY }
   :: d_step { tenure == 0 -> catchUp(); tenure++ }
-  :: d_step { tenure != writerTenure && fee < PIECES -> fee++ } /* The new writer commits. */
-  :: d_step { tenure != writerTenure -> writerTenure = tenure; head = NOBODY; glances = 0 }
+  :: d_step { tenure != writerTenure && fee < PIECES -> fee++; commitTo(FEES, tenure) } /* The new writer commits. */
+  :: d_step { tenure != writerTenure -> writerTenure = tenure; head = NOBODY; glances = 0; broken[FEES] = broken[FEES] & 1; broken[PARENTS] = broken[PARENTS] & 1 }
   od
 }
