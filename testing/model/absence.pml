@@ -2,16 +2,22 @@
  * Taking a catalog member out of the voters, and putting it back.
  *
  * An entry says who is out, and which of those are excused. Whoever is out does not count toward a
- * commit or an election. A recovery waits for all but the excused. A majority is always one of all
- * N members. A member goes in -> out -> excused and back, by one committed entry for each step.
+ * commit or an election. A recovery waits for all but the excused. A majority is always one of the
+ * whole group. A member goes in -> out -> excused and back, by one committed entry for each step.
  *
  * Any member may be taken out or put back at any time, dead or not, and any may call a recovery.
  * A crash or a partition is a step that is not taken. A minority at a time may have lost its disk,
  * and then holds any log that ever was, or none. rejoin.pml has the single votes of an election,
  * which is one step here. Define a NO_... name to take one rule out, FIVE for five members,
- * and LONGER for one more entry.
+ * and LONGER for one more entry. With GROWING, one leader also makes a group of three into five.
  */
-#ifdef FIVE
+#if defined(GROWING)
+#define N 5
+#define FOUNDERS 7
+#define MAY_BE_OUT 4
+#define QUICK_ENTRIES 6
+#define LOSSES 2
+#elif defined(FIVE)
 #define N 5
 #define MAY_BE_OUT 24 /* the last two, to keep the search small */
 #define QUICK_ENTRIES 3
@@ -27,14 +33,16 @@
 #else
 #define ENTRIES QUICK_ENTRIES
 #endif
-#define MINORITY (N / 2)
 #define ALL ((1 << N) - 1)
+#ifndef FOUNDERS
+#define FOUNDERS ALL
+#endif
 #define BIT(i) (1 << (i))
 #define HAS(set, i) (((set) >> (i)) & 1)
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 
 /* All logs form one tree, so a log is the number of its last entry. Entry 0 is the empty log. */
-typedef Entry { byte term, out, excused, earlier /* the set of entries up to this one */ };
+typedef Entry { byte term, members, out, excused, earlier /* the set of entries up to this one */ };
 Entry e[8];
 byte entries = 2;
 
@@ -46,32 +54,36 @@ typedef Member {
   byte vouches /* the suspects that are trusted once they have its log */
 };
 Member m[N];
-byte suspects, losses, newestTerm = 1, acknowledged = 1;
+byte configured = FOUNDERS; /* the members that the settings name */
+byte suspects = ALL & ~FOUNDERS, losses, newestTerm = 1, acknowledged = 1;
 
 hidden byte k, set, highest, out, excused;
+byte added;
 byte a, b, next;
 
+#define GROUP(i) e[m[i].log].members
+#define MINORITY(group) ((SIZE(group) - 1) / 2)
 #define OUT(i) e[m[i].log].out
 #define EXCUSED(i) e[m[i].log].excused
 #define TERM(i) e[m[i].log].term
 #define NOT_NEWER(i, j) (TERM(i) < TERM(j) || (TERM(i) == TERM(j) && m[i].log <= m[j].log))
 
 #ifdef NO_WHOLE_MAJORITY
-#define MAJORITY(i) ((N - SIZE(OUT(i))) / 2 + 1)
+#define MAJORITY(i) (SIZE(GROUP(i) & ~OUT(i)) / 2 + 1)
 #else
-#define MAJORITY(i) (MINORITY + 1)
+#define MAJORITY(i) (SIZE(GROUP(i)) / 2 + 1)
 #endif
 
 #ifdef NO_COUNT_RULE
-#define COUNTED(i) ALL
+#define COUNTED(i) GROUP(i)
 #else
-#define COUNTED(i) (ALL & ~OUT(i))
+#define COUNTED(i) (GROUP(i) & ~OUT(i))
 #endif
 
 #ifdef NO_VOTE_RULE
-#define VOTERS(i) ALL
+#define VOTERS(i) GROUP(i)
 #else
-#define VOTERS(i) (ALL & ~OUT(i))
+#define VOTERS(i) (GROUP(i) & ~OUT(i))
 #endif
 
 #ifdef NO_STEP_OUT
@@ -95,15 +107,18 @@ byte a, b, next;
 #endif
 
 #if defined(NO_AWAITING_THE_OUT)
-#define AWAITED(i) (ALL & ~OUT(i))
+#define AWAITED(i) (GROUP(i) & ~OUT(i))
+#elif defined(NO_HEEDING_SETTINGS)
+#define AWAITED(i) (GROUP(i) & ~EXCUSED(i))
 #else
-#define AWAITED(i) (ALL & ~EXCUSED(i))
+#define MAY_HAVE_GROWN(i) (configured != GROUP(i) && SIZE(GROUP(i) & ~EXCUSED(i) & suspects) >= MAJORITY(i))
+#define AWAITED(i) (MAY_HAVE_GROWN(i) -> GROUP(i) : GROUP(i) & ~EXCUSED(i))
 #endif
 
 /* The recovery that needs all awaited members but one. It is no rule of ours: see the journal. */
 #ifdef ALL_BUT_ONE
 #define LEFT_OUT(x) ANY_MEMBER(x)
-#define ENOUGH(i, set) (SIZE(set) > MINORITY && SIZE(AWAITED(i) & ~(set)) <= 1)
+#define ENOUGH(i, set) (SIZE(set) >= MAJORITY(i) && SIZE(AWAITED(i) & ~(set)) <= 1)
 #else
 #define LEFT_OUT(x) x = N
 #define ENOUGH(i, set) ((AWAITED(i) & ~(set)) == 0)
@@ -116,9 +131,10 @@ inline follow(who, newTerm) {
 
 inline append(l) {
   e[entries].term = m[l].term; e[entries].out = out; e[entries].excused = excused;
+  e[entries].members = GROUP(l) | added; configured = configured | added; added = 0;
   e[entries].earlier = e[m[l].log].earlier | BIT(entries);
   m[l].log = entries; entries++;
-  m[l].settled = false; m[l].acks = BIT(l) & COUNTED(l); m[l].proves = suspects
+  m[l].settled = false; m[l].acks = BIT(l) & COUNTED(l); m[l].proves = suspects & GROUP(l)
 }
 
 /* Sets "set" to those of the group who would vote for c. */
@@ -137,7 +153,7 @@ inline win(c) {
   assert(HAS(e[m[c].log].earlier, acknowledged)); /* no acknowledged entry is lost */
   assert(highest == newestTerm); /* no term has two leaders */
   if
-  :: entries < ENTRIES ->
+  :: entries < ENTRIES && FOUNDERS == ALL ->
     newestTerm = entries;
     for (k : 0 .. N - 1) { if :: HAS(set, k) -> follow(k, newestTerm) :: else fi }
     suspects = suspects & ~BIT(c);
@@ -185,7 +201,7 @@ inline loseDisk(i, old) {
 inline confirmRead(l) {
   set = 0;
   for (k : 0 .. N - 1) { set = set | (m[k].term <= m[l].term -> BIT(k) : 0) }
-  assert(m[l].term == newestTerm || SIZE(set & ~suspects) <= MINORITY) /* there is no second majority */
+  assert(m[l].term == newestTerm || SIZE(set & GROUP(l) & ~suspects) <= SIZE(GROUP(l)) / 2) /* there is no second majority */
 }
 
 #define ANY_MEMBER(x) if :: x = 0 :: x = 1 :: x = 2 :: N > 3 -> x = 3 :: N > 3 -> x = 4 fi
@@ -195,11 +211,11 @@ active proctype group() {
   atomic {
     select(a : 0 .. ALL); select(b : 0 .. ALL);
     if
-    :: (a & ~MAY_BE_OUT) == 0 && !HAS(a, 0) && SIZE(a) <= MINORITY && (b & ~a) == 0 -> e[1].out = a; e[1].excused = b
+    :: (a & ~MAY_BE_OUT) == 0 && !HAS(a, 0) && SIZE(a) <= MINORITY(FOUNDERS) && (b & ~a) == 0 -> e[1].out = a; e[1].excused = b
     :: else
     fi;
-    e[0].earlier = 1; e[1].earlier = 3; e[1].term = 1;
-    for (k : 0 .. N - 1) { m[k].term = 1; m[k].log = 1 - HAS(e[1].out, k) }
+    e[0].earlier = 1; e[1].earlier = 3; e[1].term = 1; e[0].members = FOUNDERS; e[1].members = FOUNDERS;
+    for (k : 0 .. N - 1) { m[k].term = 1; m[k].log = HAS(FOUNDERS & ~e[1].out, k) }
     m[0].leads = true; m[0].settled = true; a = 0; b = 0
   }
 end:
@@ -217,17 +233,19 @@ end:
         od;
         next = 0;
         d_step { if :: SIZE(b) == MAJORITY(a) -> poll(a, b); win(a) :: else fi }
-      :: LEFT_OUT(b); /* a recovery */
+      :: HAS(GROUP(a), a) -> LEFT_OUT(b); /* a recovery */
         d_step {
-          poll(a, ((AWAITED(a) & ~BIT(b)) | BIT(a)));
+          b = (AWAITED(a) & ~BIT(b)) | BIT(a);
+          poll(a, b);
           if :: ENOUGH(a, set) -> win(a) :: else fi
         }
       :: m[a].leads && MAY_STEP(a) && entries < ENTRIES ->
         ANY_MEMBER(b);
         if
         :: b == 0 -> out = OUT(a); excused = EXCUSED(a) /* a write */
-        :: HAS(MAY_BE_OUT & ~OUT(a), b) && SIZE(OUT(a)) < MINORITY -> out = OUT(a) | BIT(b); excused = EXCUSED(a)
-        :: HAS(MAY_BE_OUT, b) && SIZE(OUT(a) | BIT(b)) <= MINORITY && MAY_EXCUSE(a, b) ->
+        :: !HAS(GROUP(a), b) -> out = OUT(a); excused = EXCUSED(a); added = BIT(b)
+        :: HAS(MAY_BE_OUT & ~OUT(a), b) && SIZE(OUT(a)) < MINORITY(GROUP(a)) -> out = OUT(a) | BIT(b); excused = EXCUSED(a)
+        :: HAS(MAY_BE_OUT, b) && SIZE(OUT(a) | BIT(b)) <= MINORITY(GROUP(a)) && MAY_EXCUSE(a, b) ->
           out = OUT(a) | BIT(b); excused = EXCUSED(a) | BIT(b)
         :: HAS(EXCUSED(a), b) -> out = OUT(a); excused = EXCUSED(a) & ~BIT(b)
         :: HAS(OUT(a), b) && MAY_PUT_BACK(a, b) -> out = OUT(a) & ~BIT(b); excused = EXCUSED(a) & ~BIT(b)
@@ -236,12 +254,14 @@ end:
         append(a)
       :: m[a].leads ->
         ANY_MEMBER(b);
-        d_step { if :: a != b && m[b].term <= m[a].term -> copy(a, b) :: else fi }
+        d_step { if :: a != b && HAS(GROUP(a), b) && m[b].term <= m[a].term -> copy(a, b) :: else fi }
       :: m[a].leads && SIZE(m[a].acks) >= MAJORITY(a) -> commit(a)
       :: m[a].leads -> d_step { confirmRead(a) }
-      :: losses < LOSSES && SIZE(suspects | BIT(a)) <= MINORITY ->
+      :: losses < LOSSES && HAS(e[acknowledged].members, a) &&
+         SIZE((suspects | BIT(a)) & e[acknowledged].members) <= MINORITY(e[acknowledged].members) ->
         select(b : 0 .. entries - 1);
         loseDisk(a, b)
+      :: !HAS(GROUP(a), a)
       fi;
 done: a = 0; b = 0
     }

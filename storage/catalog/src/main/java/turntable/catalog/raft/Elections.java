@@ -212,10 +212,18 @@ final class Elections {
       return;
     }
     boolean consented = ticks < consentUntilTick;
+    // Each commit is on a majority of those awaited. With fewer restarted, none can be lost.
+    boolean mostRestarted =
+        present.stream()
+                .filter(each -> each.trust() != Trust.TRUSTED && !away.isExcused(each.address()))
+                .count()
+            >= majority;
+    List<Address> excused =
+        mostRestarted && mayHaveGrown(self, present) ? List.of() : away.excused();
     List<Address> answering = present.stream().map(Standing::address).toList();
     List<Address> missing =
         self.members().stream()
-            .filter(member -> !answering.contains(member) && !away.isExcused(member))
+            .filter(member -> !answering.contains(member) && !excused.contains(member))
             .filter(member -> !(consented && absent.contains(member)))
             .toList();
     // With a majority of disks lost, no remaining log need hold the last commits.
@@ -226,6 +234,11 @@ final class Elections {
           tooManyLost
               ? "most catalog members lost their disks; only an explicit recovery can go on"
               : "the catalog is waiting for all its voters; missing: " + missing);
+      if (!excused.equals(away.excused())) {
+        LOG.warn(
+            "it waits for {} too, since the settings name members that this log lacks; if those were removed or never added, delete them from cluster.json and start the members again",
+            away.excused());
+      }
     }
     if (!missing.isEmpty()
         || tooManyLost
@@ -236,14 +249,12 @@ final class Elections {
     } else if (++suspectTicks >= RECOVERY_TICKS
         && mayLead()
         && Collections.max(present, byNewestLog(away)).equals(self)
-        && (consented
-            || needsNoHearing(present, away, majority)
-            || witnesses.allowRecovery(self))) {
+        && (consented || needsNoHearing(excused, mostRestarted) || witnesses.allowRecovery(self))) {
       node.toFollower(Math.max(highestTerm(others), consented ? termAfterLoss : 0));
       if (self.members().equals(List.of(self.address()))) {
         node.toSingletonLeader();
       } else {
-        suspicion.openBallot(others, consented ? List.of() : away.excused());
+        suspicion.openBallot(others, consented ? List.of() : excused);
         node.toCandidate(false);
         termWithoutVoters = consented && voters.size() < majority ? state.term() : 0;
       }
@@ -251,13 +262,18 @@ final class Elections {
   }
 
   /**
-   * A hearing waits seconds for the nodes that died with an excused member. But each commit is on a
-   * majority of the rest, so while fewer than that have restarted, none can be lost.
+   * If most of the group have restarted, they may all have disks from before it grew, and be a
+   * minority by now. Only an excused member could tell them, and only their settings hint at it.
    */
-  private boolean needsNoHearing(List<Standing> present, Absences away, int majority) {
-    return !away.excused().isEmpty()
-        && !witnesses.holdTheCatalogBack()
-        && present.stream().filter(each -> each.trust() != Trust.TRUSTED).count() < majority;
+  private static boolean mayHaveGrown(Standing self, List<Standing> present) {
+    return present.stream()
+        .anyMatch(
+            each -> each.trust() != Trust.TRUSTED && !self.members().containsAll(each.seeds()));
+  }
+
+  /** A hearing waits seconds for the nodes that died with an excused member. */
+  private boolean needsNoHearing(List<Address> excused, boolean mostRestarted) {
+    return !excused.isEmpty() && !mostRestarted && !witnesses.holdTheCatalogBack();
   }
 
   private static Comparator<Standing> byNewestLog(Absences away) {

@@ -3,6 +3,7 @@ package turntable.catalog.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -211,6 +212,43 @@ class AbsenceTest extends ThreeMembers {
     assertThat(read()).isNull();
     absent.startIfDown();
     assertThat(read().tables()).hasSize(3);
+  }
+
+  /** By their logs the two are all the voters, but they have become a minority. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void disksFromBeforeTheGroupGrewExcuseNobody(boolean secondIsEmpty) {
+    startAndLoseOne();
+    SimulatedDisk ofLeader = leader.backUp();
+    SimulatedDisk ofFollower = secondIsEmpty ? new SimulatedDisk() : follower.backUp();
+    absent.startIfDown();
+    List<Address> five = Simulation.addresses("member", 5);
+    List<SimulatedMember> rest = new ArrayList<>(List.of(absent));
+    for (Address address : five.subList(3, 5)) {
+      rest.add(new SimulatedMember(address, world, network, seeds, Tuning.DEFAULT, crashes));
+      rest.getLast().startIfDown();
+      world.runFor(LONG);
+      assertThat(finish(writer.administration().addMember(address, deadline()))).isNotNull();
+    }
+    write();
+    rest.forEach(SimulatedMember::losePower);
+    members.forEach(member -> member.settingsName(five));
+    leader.replaceDisk(ofLeader);
+    follower.replaceDisk(ofFollower);
+    leader.startIfDown();
+    follower.startIfDown();
+    assertThat(read()).isNull();
+    rest.forEach(SimulatedMember::startIfDown);
+    assertThat(read().tables()).hasSize(2);
+    assertThat(crashes).isEmpty();
+  }
+
+  @Test
+  void oneMayRestartWhileANewMemberIsYetToBeAdded() {
+    startAndLoseOne();
+    follower.settingsName(Simulation.addresses("member", 4));
+    restart(follower);
+    write();
   }
 
   @Test

@@ -30,7 +30,7 @@ final class SimulatedMember {
 
   private final World world;
   private final SimulatedNetwork network;
-  private final List<Address> seeds;
+  private List<Address> seeds;
   private final Tuning tuning;
   private final List<String> violations;
   private final List<SimulatedDisk> backups = new ArrayList<>();
@@ -153,6 +153,11 @@ final class SimulatedMember {
   SimulatedDisk backUp() {
     backups.add(disk.copy());
     return backups.getLast().copy();
+  }
+
+  /** For its next start. */
+  void settingsName(List<Address> members) {
+    seeds = members;
   }
 
   void replaceDisk(SimulatedDisk other) {

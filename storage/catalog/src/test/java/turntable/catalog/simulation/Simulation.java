@@ -183,6 +183,7 @@ final class Simulation {
         members.stream().filter(SimulatedMember::leads).findFirst().orElseThrow().replica();
     List<SimulatedMember> group = new ArrayList<>(members);
     group.removeIf(member -> !leader.members().contains(member.address));
+    group.forEach(member -> member.settingsName(leader.members()));
     Collections.shuffle(group, world.random);
     CompletableFuture<Long> before = client.reserve(1, 1, deadline());
     for (int dead = (group.size() - 1) / 2; dead > 0; dead--) {
@@ -190,8 +191,7 @@ final class Simulation {
       world.runFor(Duration.ofMillis(world.random.nextInt(1500)));
     }
     world.runFor(Duration.ofSeconds(3));
-    // An empty member looks for the group among the seeds, which lack the member that was added.
-    if (world.oneIn(2) && seeds.contains(group.getLast().address)) {
+    if (world.oneIn(2)) {
       group.getFirst().loseData();
     }
     group.stream().filter(_ -> world.oneIn(2)).forEach(SimulatedMember::losePower);
