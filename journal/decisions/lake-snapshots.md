@@ -22,6 +22,8 @@ past field were built. They changed nothing. The library reads old values rightl
 
 **Refusing version 3 does not keep defaults out.** PyIceberg writes a new column's `initial-default` into a table of version 2, and reads it for older files. Those rows were NULL here, so a field now carries that value.
 
+**`iceberg-core` 1.12.0 misreads a partition of the type `fixed`.** It takes the first byte for a length, so `0241` came back as `41`. Such a snapshot is refused until the library is mended.
+
 **PyIceberg 0.11.1 is no oracle for a NULL map of structs,** which it reads as an empty one. The file has a NULL.
 
 ## Size

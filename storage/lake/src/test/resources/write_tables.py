@@ -95,4 +95,10 @@ table.append(rows(50, 100, "id", "region", "net", "day"))
 table.update_schema().add_column("tier", types.IntegerType(), required=True, default_value=7).commit()
 finish("defaults", table)
 
+coded = pa.table({"code": pa.array([b"\x02A"], pa.binary(2))})
+table = catalog.create_table("lake.fixed", coded.schema)
+table.update_spec().add_identity("code").commit()
+table.append(coded)
+finish("fixed", table)
+
 finish("empty", catalog.create_table("lake.empty", plain.schema))

@@ -1,5 +1,7 @@
 package turntable.lake.source;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -14,6 +16,8 @@ import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -21,6 +25,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 import turntable.lake.Fact;
 import turntable.lake.FileErrors;
@@ -55,7 +60,13 @@ final class IcebergPlan {
 
   /** In the order of their partitions, so that a partition's rows get neighbouring ids. */
   List<Data> read(Table table, Snapshot snapshot) {
-    requireManifests(table, snapshot);
+    List<ManifestFile> manifests = snapshot.allManifests(table.io());
+    requireManifests(manifests, snapshot);
+    manifests.stream()
+        .map(ManifestFile::partitionSpecId)
+        .distinct()
+        .flatMap(id -> requireNonNull(table.specs().get(id)).fields().stream())
+        .forEach(part -> requireReadable(part, table));
     TableScan scan = table.newScan().useSnapshot(snapshot.snapshotId()).includeColumnStats();
     List<Data> files = new ArrayList<>();
     try (ExecutorService threads =
@@ -75,13 +86,25 @@ final class IcebergPlan {
   }
 
   /** A list that was cut just after its header is a sound Avro file. */
-  private static void requireManifests(Table table, Snapshot snapshot) {
+  private static void requireManifests(List<ManifestFile> manifests, Snapshot snapshot) {
     Map<String, String> summary = snapshot.summary() == null ? Map.of() : snapshot.summary();
-    if (snapshot.allManifests(table.io()).isEmpty()
+    if (manifests.isEmpty()
         && !summary.getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0").equals("0")) {
       throw FileErrors.named(
           snapshot.manifestListLocation(),
           new SqlException(SqlState.DATA_CORRUPTED, "it is empty, and its snapshot has files"));
+    }
+  }
+
+  /**
+   * The library takes the first of a partition's fixed bytes for a length, and misreads the rest.
+   */
+  private static void requireReadable(PartitionField part, Table table) {
+    if (part.transform().isIdentity()
+        && table.schemas().values().stream()
+            .anyMatch(schema -> schema.findType(part.sourceId()) instanceof Types.FixedType)) {
+      throw SqlException.unsupported(
+          "the partition \"" + part.name() + "\", which is of Iceberg's type fixed,");
     }
   }
 

@@ -74,6 +74,9 @@ final class IcebergSourceTest {
               describe(Files.readString(directory.resolve(name + ".metadata"))),
               "read_parquet('" + directory.resolve(name + ".answer") + "')");
     }
+    String fixed = Files.readString(directory.resolve("fixed.metadata"));
+    Scans.assertFails(() -> describe(fixed), SqlState.FEATURE_NOT_SUPPORTED, "\"code\"");
+
     IcebergSource source = source(Files.readString(directory.resolve("v2.metadata")));
     LakeSnapshot now = source.describe(LakeSnapshot.NONE);
     assertThat(String.join(", ", Scans.columnsOf(now)))
