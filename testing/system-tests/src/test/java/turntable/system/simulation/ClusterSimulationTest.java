@@ -550,6 +550,8 @@ class ClusterSimulationTest {
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:hashCode=2",
                 "-Djdk.trackAllThreads=false",
+                // The full compiler pays only in a long run, and changes no outcome.
+                "-XX:TieredStopAtLevel=" + (count <= 100 ? 1 : 4),
                 "-Dsimulation.only=" + drills,
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
                 "-cp",
