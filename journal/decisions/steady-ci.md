@@ -1,5 +1,7 @@
 # A CI that does not fail by chance
 
+[CI as tasks](ci-tasks.md) has since replaced the layout of jobs below.
+
 **The problem.** Eight full runs in a row each failed one or two tests, mostly different ones, and a run took 16.5 minutes. Some failures were races in the product. Others came from tests that began before a proxy
 had heard of every node. Also, thirteen nodes share one JVM beside other test processes, and any pause of a second is a fault to them.
 

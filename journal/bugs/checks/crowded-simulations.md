@@ -7,3 +7,4 @@ Found by CI.
 **Cause.** Over thirty JVMs started at once, beside the other jobs. Even a run of two drills took 316 s.
 
 **Fix.** Only six short runs go at a time, and each of those parts is now two. Drills, seeds and limits are the same. No second reader has checked this.
+The limit now counts the JVM's processor time, and any time in which it stands idle (`WatchdogTest`), so other work cannot use it up.

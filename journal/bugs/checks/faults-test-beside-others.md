@@ -20,4 +20,4 @@ A full run then failed in three other classes, all at the statement's deadline. 
 A model reviewer found `FaultsTest` as strict as before, and the three others looser. `MigrationTest` no longer shows in passing that a script of 299 statements succeeds, and its refusal under a starved host may be a bug.
 `SerializableTest` no longer shows that unrelated transactions cause no false `40001`.
 
-**Cost.** CI takes longer than its aim of 20 minutes. [The runs](../../runs/crowded-ci.md) have the times.
+**Cost.** CI takes longer than its aim of 20 minutes. [The runs](../../runs/crowded-ci.md) have the times. [Each task now has cores of its own](../../decisions/ci-tasks.md), and runs beside the others.
