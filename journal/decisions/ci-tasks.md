@@ -27,7 +27,7 @@ It ran all 1,338 plain test methods that a dry run of `./turntable test` lists, 
 Two tests of `ScriptsTest` run in both of its parts, since they dump what the scripts have left.
 
 Tasks held 31,000 of the run's 33,700 core-seconds, and used 18,500. Since then the tests of answers have two cores in place of three, the simulation has the quick compiler, and a short task may pass one that does not fit yet.
-A model of the schedule gives about 950 s for that.
+A model of the schedule gives about 950 s for that. The whole simulation then passed in 2,800 core-seconds on a loaded machine, against 3,660.
 
 **Wrong guesses.**
 
