@@ -98,6 +98,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Splits are ranges of keys](decisions/splits.md)
 - [Each statement's speed](decisions/statement-speed.md)
 - [A CI that does not fail by chance](decisions/steady-ci.md)
+- [CI as tasks on cores of their own](decisions/ci-tasks.md)
 - [System tests in virtual time](decisions/virtual-time.md)
 - [Definitions kept as text](decisions/stored-text.md)
 - [Definitions as trees](decisions/stored-trees.md)
