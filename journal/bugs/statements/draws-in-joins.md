@@ -25,6 +25,17 @@ The new pieces are `Division.THIRD`, so stored functions follow the rule from cl
 Then the conditions that were copied below that numbering included the lock, which is not `VOLATILE` but `SESSION`, and locked 13,000 rows.
 
 **What still follows the planner.** Where a look-up is possible and PostgreSQL reads the whole table instead, it draws for more rows than Turntable, and in another order.
-A write that runs in chunks tests a row of its `FROM` once in each chunk that reaches it. A term on a lateral subquery that reads the rows before it is tested after the joins.
+A lateral function runs for each row of all that is written before it, where PostgreSQL's planner may run it before a join. Its rows are then more, though each is tested once.
+
+**Laterals.** At first a term on a lateral that reads the rows before it still waited for all the joins. There are two kinds.
+
+| Kind | PostgreSQL | Fix |
+| --- | --- | --- |
+| A subquery that only picks rows and computes from them | Makes it an ordinary join, and tests each row of its table once | `PlainLaterals` makes that join, and the rule above applies |
+| A function, or a subquery with a limit or a grouping | Tests each row that it makes, before further joins | The term moves into the lateral. If it may not move, the lateral join's rows are numbered for a `RowVerdict`. |
+
+Numbering the lateral's own rows would have been wrong, since those numbers start again for each outer row. The numbering also hides the join from the planner, so the conditions on it are copied below, even those that can fail: one may guard the function's argument.
+
+**Large writes.** This entry once said that a write in chunks tests a row of its `FROM` again in each chunk. It does not: `ChunkedWrite` reads one run of the query. A case with 70,000 rows now holds that.
 
 **Test.** `cases/joined-draws.txt`, and `SparkEngineTest` on real Spark.

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * lies below them are the tree's inputs.
  */
 record JoinTree(Plan root) {
-  /** A term in the columns of the one input whose rows it can be tested on. */
+  /**
+   * A term in the columns of the one input whose rows it can be tested on. The rows of a correlated
+   * input exist only beside those that they were made for, so its join stands for it.
+   */
   record Owned(Plan input, Expr term) {}
 
   static boolean includes(Plan node) {
@@ -50,10 +53,18 @@ record JoinTree(Plan root) {
 
   /** Null if one of the node's terms needs the joined rows, or those padded with NULLs. */
   static @Nullable Owned ownerOf(Plan node, Expr term) {
-    if (!(node instanceof Plan.Join join)) {
-      return above(node, term);
-    }
-    // The ON of an outer join drops rows only of the side that it pads.
+    Owned owner = node instanceof Plan.Join join ? inCondition(join, term) : above(node, term);
+    return owner != null && owner.input() instanceof Plan.Join join && join.equals(firstJoin(node))
+        ? null
+        : owner;
+  }
+
+  private static Plan firstJoin(Plan node) {
+    return node instanceof Plan.Join ? node : firstJoin(Plans.children(node).getFirst());
+  }
+
+  /** The ON of an outer join drops rows only of the side that it pads. */
+  private static @Nullable Owned inCondition(Plan.Join join, Expr term) {
     return onSide(
         join,
         term,
@@ -86,7 +97,10 @@ record JoinTree(Plan root) {
     if (readsLeft) {
       return left ? above(join.left(), term) : null;
     }
-    return right && !isCorrelated(join) ? above(join.right(), term) : null;
+    if (!right) {
+      return null;
+    }
+    return isCorrelated(join) ? new Owned(join, term) : above(join.right(), term);
   }
 
   /** Whether its right side has other rows for each row of its left. */

@@ -91,7 +91,7 @@ public final class JoinedDraws {
       return query;
     }
     nextId = PlanCutter.unusedId(query);
-    Plan placed = visit(OuterJoins.reduce(query), mayStop);
+    Plan placed = visit(OuterJoins.reduce(PlainLaterals.asJoins(query)), mayStop);
     return changed ? placed : query;
   }
 
@@ -99,11 +99,15 @@ public final class JoinedDraws {
     if (!(node instanceof Plan.Project) && JoinTree.includes(node)) {
       return new Placing(new JoinTree(node), mayStop).result();
     }
-    boolean stops =
-        node instanceof Plan.Limit limit
-            ? mayStop || limit.count() != null
-            : mayStop && !(node instanceof Plan.Aggregate);
+    boolean stops = mayStopInput(node, mayStop);
     return withSubqueries(Plans.mapChildren(node, child -> visit(child, stops)));
+  }
+
+  /** Whether a node may leave some of its input unread, given whether its own reader may. */
+  static boolean mayStopInput(Plan node, boolean mayStop) {
+    return node instanceof Plan.Limit limit
+        ? mayStop || limit.count() != null
+        : mayStop && !(node instanceof Plan.Aggregate);
   }
 
   private Plan withSubqueries(Plan node) {
@@ -132,8 +136,12 @@ public final class JoinedDraws {
             && Plans.anyExpression(query, PlanCutter::isVolatile));
   }
 
-  private static boolean isUncopiable(Expr node) {
+  static boolean isUncopiable(Expr node) {
     return PlanCutter.isVolatile(node) || Exprs.subquery(node) != null;
+  }
+
+  private static boolean mayCopy(Expr term) {
+    return !Exprs.any(term, JoinedDraws::isUncopiable);
   }
 
   /** The scan that has a row for each of the input's, if there is one. */
@@ -182,7 +190,9 @@ public final class JoinedDraws {
           if (owner != null) {
             owned.add(owner);
           }
-          if (owner == null || Exprs.any(term, part -> Exprs.subquery(part) != null)) {
+          if (owner == null
+              || owner.input() instanceof Plan.Join
+              || Exprs.any(term, part -> Exprs.subquery(part) != null)) {
             links.addAll(Exprs.freeColumns(term));
           }
         }
@@ -218,7 +228,8 @@ public final class JoinedDraws {
     }
 
     private boolean mayMove(JoinTree.Owned draw) {
-      if (tree.nodes().stream().anyMatch(node -> runsAgain(node, draw.input()))) {
+      if (tree.nodes().stream().anyMatch(node -> runsAgain(node, draw.input()))
+          || (runner == Runner.SPARK && draw.input() instanceof Plan.Join)) {
         return false;
       }
       if (!Exprs.any(draw.term(), CallOrder::hasEffect)) {
@@ -241,6 +252,9 @@ public final class JoinedDraws {
     }
 
     private boolean mayBeLookedUp(Plan input) {
+      if (input instanceof Plan.Join lateral) {
+        return new JoinTree(lateral.left()).inputs().stream().anyMatch(this::mayBeLookedUp);
+      }
       Plan.Scan scan = scanOf(input);
       if (scan == null || !Plans.freeColumns(input).isEmpty()) {
         return anyScan(input, _ -> true);
@@ -270,36 +284,57 @@ public final class JoinedDraws {
           terms.add(row == null ? term : RowVerdict.of(term, row));
         }
       }
+      if (node instanceof Plan.Join join) {
+        return rebuiltJoin(join, Exprs.and(terms));
+      }
       return withSubqueries(
           switch (Plans.mapChildren(node, this::rebuilt)) {
-            case Plan.Join(var kind, var left, var right, _, boolean lateral) ->
-                new Plan.Join(kind, left, right, Exprs.and(terms), lateral);
             case Plan.Filter filter -> new Plan.Filter(filter.input(), Exprs.and(terms));
             case Plan other -> passingOn(other, numbers.values());
           });
+    }
+
+    private Plan rebuiltJoin(Plan.Join join, Expr condition) {
+      Plan left = rebuilt(join.left());
+      Plan right = rebuilt(join.right());
+      List<Expr> own = moved.get(join);
+      if (own != null) {
+        right = filtered(join.right(), right, own);
+      }
+      Plan rows =
+          withSubqueries(new Plan.Join(join.kind(), left, right, condition, join.lateral()));
+      Column number = numbers.get(join);
+      return number == null
+          ? rows
+          : numbered(
+              new Plan.Filter(rows, Exprs.and(conditions.allTermsOf(join, JoinedDraws::mayCopy))),
+              number);
+    }
+
+    /** What the other terms imply for the input is tested before its own. */
+    private Plan filtered(Plan input, Plan rows, List<Expr> own) {
+      List<Expr> terms = conditions.termsOf(input, JoinedDraws::mayCopy);
+      terms.removeAll(own);
+      terms.addAll(own);
+      return withSubqueries(new Plan.Filter(rows, Exprs.and(terms)));
     }
 
     private Plan rebuiltInput(Plan input) {
       Plan rows = visit(input, mayStop);
       List<Expr> own = moved.get(input);
       Column number = numbers.get(input);
-      if (own == null && number == null) {
-        return rows;
-      }
-      // What the other terms imply for it is tested first.
-      List<Expr> terms =
-          conditions.termsOf(input, term -> !Exprs.any(term, JoinedDraws::isUncopiable));
       if (own != null) {
-        terms.removeAll(own);
-        terms.addAll(own);
-        return withSubqueries(new Plan.Filter(rows, Exprs.and(terms)));
+        return filtered(input, rows, own);
+      }
+      if (number == null) {
+        return rows;
       }
       Plan.Scan scan = scanOf(input);
       int field =
           scan == null || runner == Runner.PROXY ? -1 : sources.get(scan.slot()).rowIdField();
       return field >= 0
-          ? withField(rows, field, requireNonNull(number))
-          : numbered(new Plan.Filter(rows, Exprs.and(terms)), requireNonNull(number));
+          ? withField(rows, field, number)
+          : numbered(filtered(input, rows, List.of()), number);
     }
   }
 

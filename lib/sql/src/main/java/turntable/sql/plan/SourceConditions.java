@@ -76,6 +76,13 @@ public final class SourceConditions {
     return terms;
   }
 
+  /** Also those that can fail, for a join that the planner would have given them to. */
+  List<Expr> allTermsOf(Plan.Join join, Predicate<Expr> mayCopy) {
+    return byNode.getOrDefault(join, List.of()).stream()
+        .filter(term -> isWithin(term, join) && mayCopy.test(term))
+        .toList();
+  }
+
   /** Whether the planner might move a term that can fail down to a join, and so before it. */
   private static boolean reachesJoin(Plan node) {
     return switch (node) {
