@@ -46,12 +46,25 @@ The six broken windows were a wrong guess about the parser: `v = 'a'` and `v::te
 
 Parting by both keys was the simpler try. It broke a written case, because PostgreSQL joins neighbouring rows whose own key is equal.
 
-Of the last 25, 14 are queries that PostgreSQL rejects with `42803` and that get the standard's answer here, such as `b IS UNKNOWN` under the key `b IS NULL`. The check could compare forms too, but one lost mark would then refuse a good query.
+Of the last 25, 14 were queries that PostgreSQL rejects with `42803`, such as `b IS UNKNOWN` under the key `b IS NULL`. The next section is about those.
 In the other 11 PostgreSQL's answer follows from its plan: which row of a group it has kept (9), or that it skips a window's sort, for a constant or after a single sorted rollup (2). No rule over the query gives those, so [the manual](../../../docs/sql.md) names them.
 
 **Upgrades.** An earlier try took bodies in and was taken back: once the key replaced a query's only call, the proxy sent the query whole, and an older engine still found the call.
 Now the plan holds both readings (`StoredBodies.either`), and `Pieces` picks the new one only under the third division. A stored view that relies on `s` and `s COLLATE "C"` being one key still binds.
 
 **Cost.** A query with grouping sets over expressions is restated twice as it is bound.
+
+## Tests that mean the same
+
+The binder makes one node of `IS NULL` and `IS UNKNOWN`, and says `IS NOT NULL`, `NOT IN` and `NULLIF` with parts that PostgreSQL's parser lacks. Each of those matched a key.
+
+| Option | Result |
+| --- | --- |
+| The check compares forms too | Not built. Marks go by identity, so one that a copy had lost would refuse a good query. Forms are also simplified, and the parser's trees are not. |
+| A node of its own for each syntax | Not built. The planner and the rewriter would each need every rule twice. |
+| **`WrittenShapes` notes the syntax on both sides** | Kept. Two nodes differ only if both have notes, or one is a mere part. A lost note lets a bad query through, as before. |
+
+Only a client's own text is refused, so stored views keep binding. A written cast goes under its operand's `COLLATE`, as in PostgreSQL, so the key `v COLLATE "C"` no longer groups `(v COLLATE "C")::text`.
+One difference ran the other way: PostgreSQL reads `a IS DISTINCT FROM NULL` as `a IS NOT NULL`, and now the binder does.
 
 **Test.** `cases/grouping-keys.txt`.

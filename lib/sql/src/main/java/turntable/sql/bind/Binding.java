@@ -47,6 +47,7 @@ final class Binding {
   private final Parameters parameters;
   private final Collations collations = new Collations();
   private final KeyForms forms = new KeyForms(this);
+  private final WrittenShapes shapes = new WrittenShapes();
   private final Map<Integer, Origin> origins = new HashMap<>();
 
   /** By identity, the values that clients are told come from a view; and by id, such columns. */
@@ -171,6 +172,10 @@ final class Binding {
 
   KeyForms forms() {
     return forms;
+  }
+
+  WrittenShapes shapes() {
+    return shapes;
   }
 
   void noteTested(Plan query) {

@@ -42,6 +42,9 @@ final class Block {
   final Map<String, WindowSpec> namedWindows = new HashMap<>();
   final Map<WindowKey, List<WindowCall>> windows = new LinkedHashMap<>();
 
+  /** Values that gave way to equal ones. They may be written otherwise, and so not be grouped. */
+  final List<Expr> merged = new ArrayList<>(0);
+
   /** The volatile keys of the windows, as written and as bound. */
   final Map<Expression, Expr> drawnKeys = new LinkedHashMap<>();
 

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.WrittenShapes.Syntax;
 import turntable.sql.function.Casts;
 import turntable.sql.function.ComparisonCast;
 import turntable.sql.function.Functions;
@@ -234,14 +235,16 @@ final class ComparisonBinder {
         scope.argument(
             test.operand(), SqlType.BOOL, (test.negated() ? "IS NOT " : "IS ") + test.tested());
     KeyForms forms = scope.binding().forms();
+    WrittenShapes shapes = scope.binding().shapes();
     if (test.tested() == Tested.UNKNOWN) {
-      return negatedIf(test.negated(), forms.own(new Expr.IsNull(operand)));
+      return shapes.test(Syntax.UNKNOWN_TEST, test.negated(), forms.own(new Expr.IsNull(operand)));
     }
-    return forms.own(
+    Expr comparison =
         new Expr.Compare(
             test.negated() ? Comparison.DISTINCT : Comparison.NOT_DISTINCT,
             operand,
-            test.tested() == Tested.TRUE ? Exprs.TRUE : Exprs.FALSE));
+            test.tested() == Tested.TRUE ? Exprs.TRUE : Exprs.FALSE);
+    return shapes.whole(Syntax.TRUTH_TEST, forms.own(comparison));
   }
 
   /** A row IS NULL when all of its fields are, and IS NOT NULL when none is. */
@@ -259,28 +262,37 @@ final class ComparisonBinder {
           .binding()
           .call(negated ? RowTests.IS_NOT_NULL : RowTests.IS_NULL, List.of(value));
     }
-    List<Expr> parts =
-        row
-            ? Field.values(CompositeBinder.fields(value, scope.binding()))
-            : List.of(Coercions.typed(scope.binding(), value));
+    if (!row) {
+      return scalarNullTest(Coercions.typed(scope.binding(), value), negated, scope);
+    }
+    List<Expr> parts = Field.values(CompositeBinder.fields(value, scope.binding()));
     if (parts.isEmpty() && negated) {
       return new Expr.Not(new Expr.IsNull(value));
     }
-    return Exprs.and(Exprs.map(parts, part -> negatedIf(negated, new Expr.IsNull(part))));
+    List<Expr> tests = Exprs.map(parts, Expr.IsNull::new);
+    if (tests.size() > 1) {
+      tests.forEach(test -> scope.binding().shapes().part(Syntax.NULL_TEST, test));
+    }
+    return Exprs.and(Exprs.map(tests, test -> negatedIf(negated, test)));
+  }
+
+  private static Expr scalarNullTest(Expr value, boolean negated, Scope scope) {
+    return scope.binding().shapes().test(Syntax.NULL_TEST, negated, new Expr.IsNull(value));
   }
 
   static Expr distinct(IsDistinct test, Scope scope) {
     Comparison comparison = test.negated() ? Comparison.NOT_DISTINCT : Comparison.DISTINCT;
     if (!isNull(test.left()) && !isNull(test.right())) {
-      return compare(comparison, test.left(), test.right(), scope);
+      Expr compared = compare(comparison, test.left(), test.right(), scope);
+      return scope.binding().shapes().whole(Syntax.DISTINCT_TEST, compared);
     }
     Expr left = scope.bind(test.left());
     Expr right = scope.bind(test.right());
     Expr value = isNull(test.right()) ? left : right;
     // Beside a bare NULL it is a null test, which needs no operator.
-    return isDomainOverEnum(value.type()) || value.type().kind() == TypeKind.JSON
-        ? negatedIf(!test.negated(), new Expr.IsNull(value))
-        : compare(scope.binding(), comparison, left, right);
+    return Coercions.isUntyped(value) || value.type().kind() == TypeKind.RECORD
+        ? compare(scope.binding(), comparison, left, right)
+        : scalarNullTest(value, !test.negated(), scope);
   }
 
   private static boolean isNull(Expression written) {
@@ -291,7 +303,9 @@ final class ComparisonBinder {
   /** PostgreSQL too evaluates the value once for each bound. */
   static Expr between(Between between, Scope scope) {
     Expr within = within(between.value(), between.low(), between.high(), scope);
-    return negatedIf(
+    WrittenShapes shapes = scope.binding().shapes();
+    return shapes.test(
+        Syntax.BETWEEN,
         between.negated(),
         between.symmetric()
             ? or(List.of(within, within(between.value(), between.high(), between.low(), scope)))
@@ -343,10 +357,12 @@ final class ComparisonBinder {
             : in.value() instanceof RowOf row
                 ? rowList(row, in.candidates(), scope)
                 : valueList(in, scope);
+    WrittenShapes shapes = scope.binding().shapes();
     if (list != null) {
-      return negatedIf(in.negated(), scope.binding().forms().writtenAsList(list));
+      return shapes.test(Syntax.IN, in.negated(), scope.binding().forms().writtenAsList(list));
     }
-    return negatedIf(
+    return shapes.test(
+        Syntax.IN,
         in.negated(),
         or(
             in.candidates().stream()

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.sql.SqlException;
+import turntable.sql.bind.WrittenShapes.Syntax;
 import turntable.sql.function.Casts;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -66,14 +67,13 @@ final class ConditionalBinder {
                 .toList(),
             otherwise,
             otherwise.type());
+    binding.shapes().whole(operand == null ? Syntax.SEARCHED_CASE : Syntax.SIMPLE_CASE, chosen);
     return shared == null ? chosen : Once.of(shared, 0, chosen);
   }
 
   private static Expr matches(Binding binding, Expr operand, Expr candidate) {
-    return binding
-        .forms()
-        .caseTest(
-            operand, ComparisonBinder.compare(binding, Expr.Comparison.EQUAL, operand, candidate));
+    Expr equal = ComparisonBinder.compare(binding, Expr.Comparison.EQUAL, operand, candidate);
+    return binding.shapes().part(Syntax.SIMPLE_CASE, binding.forms().caseTest(operand, equal));
   }
 
   /**
@@ -169,8 +169,8 @@ final class ConditionalBinder {
     Expr chosen =
         new Expr.Case(
             List.of(new Expr.When(equal, Coercions.nullOf(value.type()))), value, value.type());
-    scope.binding().forms().own(equal);
-    scope.binding().forms().own(chosen);
+    scope.binding().forms().own(scope.binding().shapes().part(Syntax.NULLIF, equal));
+    scope.binding().forms().own(scope.binding().shapes().whole(Syntax.NULLIF, chosen));
     return shared ? Once.of(written, 0, chosen) : chosen;
   }
 

@@ -258,7 +258,8 @@ final class ExpressionBinder {
                 array, type.named() instanceof NamedType.Row ? type : type.plain(), scope)
             : scope.bind(cast.operand());
     try {
-      return Coercions.convert(scope.binding(), operand, type, Casts.Context.EXPLICIT);
+      Expr converted = Coercions.convert(scope.binding(), operand, type, Casts.Context.EXPLICIT);
+      return scope.binding().shapes().cast(operand, converted);
     } catch (SqlException e) {
       throw cast.operand() instanceof Literal literal && Coercions.isUntyped(operand)
           ? e.at(literal.position())

@@ -81,6 +81,7 @@ final class Groups {
   }
 
   void restateItems() {
+    scope.block().merged.stream().filter(scope.binding().shapes()::anyIn).forEach(this::asWritten);
     for (int i = 0; i < list.items().size(); i++) {
       Field item = list.items().get(i);
       GroupKeys.Key own = keys.ofItem(i);
@@ -178,17 +179,23 @@ final class Groups {
       return value;
     }
     GroupKeys.Key key = spelledBy(value);
-    if (key != null) {
+    if (key != null
+        && keys.withValueOf(value).stream()
+            .anyMatch(each -> spellings.isWrittenAs(value, each.value()))) {
       return key.read();
     }
     try {
-      return switch (value) {
-        case Expr.Reference(var column) -> ungrouped(column);
-        case Expr.Compare _, Expr.InList _ -> overParts(value, this::asCompared);
-        default -> overParts(value, this::asWritten);
-      };
+      Expr restated =
+          switch (value) {
+            case Expr.Reference(var column) -> ungrouped(column);
+            case Expr.Compare _, Expr.InList _ -> overParts(value, this::asCompared);
+            default -> overParts(value, this::asWritten);
+          };
+      // The key has the same value, and an engine of an earlier release reads it too.
+      return key == null ? restated : key.read();
     } catch (SqlException error) {
-      return underOtherCollation(value, error).read();
+      GroupKeys.Key alike = writtenOtherwise(value, error);
+      return (key == null ? alike : key).read();
     }
   }
 
@@ -206,7 +213,7 @@ final class Groups {
   }
 
   /** Earlier releases took such a key for the value, and stored views may rely on that. */
-  private GroupKeys.Key underOtherCollation(Expr value, SqlException error) {
+  private GroupKeys.Key writtenOtherwise(Expr value, SqlException error) {
     GroupKeys.Key key = keys.withValueOf(value).stream().findFirst().orElseThrow(() -> error);
     ClientText.reject(select, () -> error);
     return key;
@@ -283,9 +290,10 @@ final class Groups {
     return Stream.concat(
             alike.stream().filter(key -> spellings.areSame(key.value(), value)),
             alike.stream()
+                .filter(key -> !scope.binding().shapes().differ(key.value(), value))
                 .filter(key -> spellings.collated(key.value()).equals(spellings.collated(value))))
         .findFirst()
-        .orElseGet(() -> underOtherCollation(value, error));
+        .orElseGet(() -> writtenOtherwise(value, error));
   }
 
   private Expr grouping(List<Expr> written) {

@@ -13,7 +13,7 @@ import turntable.sql.type.TypeKind;
  */
 record KeySpellings(Scope scope) {
   boolean areSame(Expr one, Expr other) {
-    return identity(one).equals(identity(other));
+    return identity(one).equals(identity(other)) && !scope.binding().shapes().differ(one, other);
   }
 
   /** A form also shows what the binder has expanded alike, such as NULLIF and its CASE. */
@@ -27,6 +27,15 @@ record KeySpellings(Scope scope) {
   boolean isOrCollates(Expr value, Expr key) {
     Expr wanted = collated(key);
     return collated(value).equals(wanted) || belowOwnClause(value, true).equals(wanted);
+  }
+
+  /** Whether PostgreSQL's parser finds the key there too. */
+  boolean isWrittenAs(Expr value, Expr key) {
+    WrittenShapes shapes = scope.binding().shapes();
+    return !shapes.differ(value, key)
+        && (shapes.isCast(value)
+            ? belowOwnClause(value, true).equals(collated(key))
+            : isOrCollates(value, key));
   }
 
   Expr plain(Expr value) {

@@ -220,6 +220,8 @@ final class SelectList {
     if (index < 0) {
       items.add(new Field(NO_NAME, value));
       noteSpelling(items.size() - 1, entry);
+    } else {
+      scope.block().merged.add(value);
     }
     return index >= 0 ? index : items.size() - 1;
   }

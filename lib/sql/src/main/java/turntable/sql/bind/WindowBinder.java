@@ -213,10 +213,15 @@ final class WindowBinder {
     List<WindowCall> calls =
         block.windows.computeIfAbsent(
             new Block.WindowKey(partition, order, spellings), _ -> new ArrayList<>());
+    if (!calls.isEmpty()) {
+      block.merged.addAll(partition);
+      order.forEach(key -> block.merged.add(key.value()));
+    }
     for (WindowCall known : calls) {
       if (known.equals(into.apply(known.output()))
           && Stream.concat(function.arguments().stream(), Stream.ofNullable(filter))
               .noneMatch(scope.binding()::isVolatile)) {
+        block.merged.addAll(function.arguments());
         return new Expr.Reference(known.output());
       }
     }
