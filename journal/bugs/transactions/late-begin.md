@@ -9,6 +9,6 @@
 **Test.** `cases/begin.txt`.
 
 **A try by a tester** broke the first fix, which opened no block after any refusal. Behind a refused `BEGIN ISOLATION LEVEL SERIALIZABLE`, a script's statements then committed one by one.
-Such a `BEGIN` leaves a failed block again. Its test needed a cluster below version 5, which no longer runs.
+Such a `BEGIN` leaves a failed block again. Today only a lack of memory refuses one, which `LoginTest` brings about.
 
 Found by: a developer, with random messages of the protocol.

@@ -37,7 +37,10 @@ import turntable.net.Deadline;
 import turntable.net.Network;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.settings.ProxySettings;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 import turntable.system.Shell;
+import turntable.system.transactions.Client;
 
 /** Who gets in, and how sessions end. A proxy needs no engine for any of it. */
 final class LoginTest {
@@ -85,6 +88,21 @@ final class LoginTest {
     run(ann, "ALTER ROLE ann PASSWORD 'changed'");
     assertThat(refusal(() -> connect(port, "ann", "pässword"))).isEqualTo("28P01");
     assertThat(run(connect(port, "ann", "changed"), "SHOW is_superuser")).isEqualTo("off");
+  }
+
+  /** What RESET ALL has made is charged when the BEGIN sets its mode. */
+  @Test
+  void whatFollowsARefusedBeginDoesNotCommitByItself() throws SQLException {
+    Client payer = new Client(connect(start(null).sqlPort(), "admin", "secret"));
+    payer.must("SET app.note = '" + "x".repeat(20_000) + "'");
+    try (Charge others = MemoryAccount.ofHeap().open("other sessions")) {
+      others.overdraw(MemoryAccount.ofHeap().capacity());
+      assertThat(payer.run("RESET ALL; BEGIN ISOLATION LEVEL SERIALIZABLE"))
+          .isEqualTo("error 40001");
+    }
+    assertThat(payer.run("CREATE ROLE paid")).isEqualTo("error 25P02");
+    assertThat(payer.must("ROLLBACK", "SELECT count(*) FROM pg_roles WHERE rolname = 'paid'"))
+        .isEqualTo("0");
   }
 
   @Test
