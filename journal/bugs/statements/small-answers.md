@@ -12,8 +12,13 @@ Found by a model tester of statements, and the fourth while testing a fix.
 
 **Rows by turns.** One call that ran all the functions in step was the first idea. It would have missed `SELECT two(), nextval('s')`, so it was not built.
 Instead the function's last query stays open as a cursor, and `RowsByTurns` asks each call for a row when the kernel asks for one. A cursor that draws takes a round trip for each row.
-So this is done only where it shows: the query has effects or calls routines, and the select list has a second volatile call. A reader that stops early leaves the cursor open until the transaction ends.
-A lone call under `LIMIT` still runs to its end, as the manual says of set-returning functions.
+So this is done only where it shows: the query has effects or calls routines, and either the select list has a second call or its reader may stop or has effects.
+
+**Readers that stop.** At first a lone call under `LIMIT` ran to its end, and drew values that PostgreSQL does not. Pausing every lone call would cost each row a round trip.
+The binder cannot see an outer `LIMIT`, an `EXISTS` or a client's cursor, so it only marks the call. `RowsByTurns.whereNoticed` pauses it once the whole plan is known. In `FROM`, PostgreSQL too runs it to its end.
+
+A reader that stopped also left the cursor open until the transaction ended. `pg_cursors` showed it, `DROP TABLE` got `55006`, and a subquery in a loop reached the limit of 1,000 cursors.
+The query that reads a cursor now takes it over, and closes it when its run ends. Such a cursor is not listed, and outlasts a savepoint that its reader outlasts.
 
 Its test also showed that the record of a call that had ended, beside a longer one, was `(,)` and not NULL. `SetFunctions.endingInNull` mends that, for built-in functions too.
 

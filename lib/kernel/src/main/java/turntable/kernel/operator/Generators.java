@@ -60,12 +60,13 @@ public final class Generators {
       for (int i = 0; i < values.length; i++) {
         values[i] = arguments.get(i).value(run);
       }
-      RowStream rows =
-          new FunctionRows(
-              run,
-              function.body().rows(values, run.environment()),
-              types,
-              function.columnTypes().size());
+      Iterator<@Nullable Object[]> source = function.body().rows(values, run.environment());
+      RowStream rows = new FunctionRows(run, source, types, function.columnTypes().size());
+      if (source instanceof TableFunction.OnDemand open) {
+        Run.Held closer = open::abandon;
+        run.hold(closer);
+        rows = rows.then(() -> run.free(closer));
+      }
       long bytes = ValueSizes.of(Arrays.asList(values));
       if (bytes < WorkMemory.LARGE_BYTES) {
         return rows;

@@ -20,6 +20,7 @@ import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.plan.RowsByTurns;
 import turntable.sql.plan.SavedSources;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
@@ -194,7 +195,9 @@ public record Pieces(
     }
 
     private Plan withPlacedDraws(Plan query) {
-      return division.isThird() ? JoinedDraws.placedInPieces(query, whole) : query;
+      return division.isThird()
+          ? RowsByTurns.whereNoticed(JoinedDraws.placedInPieces(query, whole), false)
+          : query;
     }
 
     /** PostgreSQL works these out while it plans, so they may fail even if no row needs them. */

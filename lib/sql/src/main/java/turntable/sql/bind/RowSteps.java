@@ -17,6 +17,7 @@ import turntable.sql.plan.LiveSettings;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RowsByTurns;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Query;
@@ -149,8 +150,15 @@ public record RowSteps(
       case Program.Read<Plan>(Plan query) ->
           statement.results().stream().anyMatch(it -> it.type().kind() == TypeKind.RECORD)
               || endsWithCalls(query)
+              || mayPauseCall(statement)
               || areFoundSingly(statement);
     };
+  }
+
+  /** Whether a set-returning function in SQL may stop where the query's reader does. */
+  public static boolean mayPauseCall(BoundStatement statement) {
+    return statement.program() instanceof Program.Read<Plan>(Plan query)
+        && RowsByTurns.anyLoneIn(query);
   }
 
   /** Whether only the proxy can tell when to find each row, though it calls no routine. */
@@ -217,7 +225,9 @@ public record RowSteps(
       Plan counts = late.counts();
       List<@Nullable Program<Plan>> programs = new ArrayList<>();
       Stream.<@Nullable Plan>of(
-              counts == null ? found : new Plan.Limit(found, count, null, List.of()),
+              counts == null
+                  ? RowsByTurns.whereNoticed(found, true)
+                  : new Plan.Limit(found, count, null, List.of()),
               late.over(WriteSteps.rowsAs(given, late.rest().output(), binding), count),
               counts,
               both == null ? null : both.recheck())

@@ -195,7 +195,7 @@ final class SetFunctions {
     long drawing =
         calls.stream().filter(binding::isVolatile).count()
             + readers.stream().filter(binding::isVolatile).count();
-    return expand(input, calls, drawing > 1, binding);
+    return expand(input, calls, drawing > 1 || calls.size() > 1, binding);
   }
 
   private static Plan expand(
@@ -211,9 +211,9 @@ final class SetFunctions {
             .map(Plan.FunctionScan.class::cast)
             .toList();
     Plan ready =
-        byTurns && next.stream().anyMatch(call -> RowsByTurns.pausableIn(call) != null)
-            ? RowsByTurns.of(next)
-            : sideBySide(next, false, binding);
+        next.stream().allMatch(call -> RowsByTurns.pausableIn(call) == null)
+            ? sideBySide(next, false, binding)
+            : byTurns ? RowsByTurns.of(next) : RowsByTurns.lone(next.getFirst());
     Plan expanded =
         input.equals(FromBinder.ONE_ROW)
             ? ready

@@ -16,7 +16,10 @@ public record TableFunction(
     List<SqlType> columnTypes,
     Body body) {
   /** Rows whose making has effects, so that none may be made before its reader asks for it. */
-  public interface OnDemand extends Iterator<@Nullable Object[]> {}
+  public interface OnDemand extends Iterator<@Nullable Object[]> {
+    /** Frees what the rows that were not read would have needed. */
+    void abandon();
+  }
 
   /** Yields rows lazily, as there may be billions. */
   @FunctionalInterface

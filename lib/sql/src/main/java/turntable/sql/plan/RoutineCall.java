@@ -61,6 +61,9 @@ public record RoutineCall(
   public interface Runner {
     /** {@code arguments} are the values of its inputs. */
     @Nullable Object call(RoutineCall call, @Nullable Object[] arguments, Environment caller);
+
+    /** Leaves the cursor of a partial result to its reader, who closes it by the action. */
+    Runnable takeOver(String cursor);
   }
 
   public static List<RoutineCall> allIn(BoundStatement statement) {

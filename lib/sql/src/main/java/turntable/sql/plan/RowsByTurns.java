@@ -16,11 +16,20 @@ import turntable.sql.type.SqlType;
 /**
  * The set-returning calls of a select list, as one function that takes a row from each in turn.
  * PostgreSQL runs the last query of a function in SQL only as far as its next row, which shows
- * beside another volatile call.
+ * beside another volatile call, and to a reader that stops early.
  */
 public record RowsByTurns(List<Member> members) implements TableFunction.Body {
   /** {@code paused} is the routine that may stop after a row, if the function is one. */
   public record Member(TableFunction function, boolean numbered, @Nullable RoutineCall paused) {}
+
+  /** Marks the only call of a select list. Each pause is a round trip, so by itself it has none. */
+  private record Lone(TableFunction.Body whole) implements TableFunction.Body {
+    @Override
+    public Iterator<@Nullable Object[]> rows(
+        @Nullable Object[] arguments, Environment environment) {
+      return whole.rows(arguments, environment);
+    }
+  }
 
   private static final String NO_CURSOR = "";
 
@@ -34,6 +43,47 @@ public record RowsByTurns(List<Member> members) implements TableFunction.Body {
             && stored.routine().language() == Routine.Language.SQL
         ? stored
         : null;
+  }
+
+  public static Plan lone(Plan.FunctionScan scan) {
+    TableFunction call = scan.function();
+    return new Plan.FunctionScan(
+        new TableFunction(
+            call.name(),
+            call.parameters(),
+            call.columnNames(),
+            call.columnTypes(),
+            new Lone(call.body())),
+        scan.arguments(),
+        scan.ordinality(),
+        scan.output());
+  }
+
+  public static boolean anyLoneIn(Plan query) {
+    return PlanCutter.anyNode(query, RowsByTurns::isLone);
+  }
+
+  private static boolean isLone(Plan node) {
+    return node instanceof Plan.FunctionScan scan && scan.function().body() instanceof Lone;
+  }
+
+  /** Lets each {@link #lone} call pause whose reader may stop, or has effects between the rows. */
+  public static Plan whereNoticed(Plan node, boolean mayStop) {
+    boolean stops =
+        (JoinedDraws.mayStopInput(node, mayStop) && !(node instanceof Plan.Sort))
+            || Plans.expressions(node).stream()
+                .anyMatch(expr -> Exprs.any(expr, CallOrder::hasEffect));
+    Plan visited =
+        Plans.mapExpressions(
+            Plans.mapChildren(node, input -> whereNoticed(input, stops)),
+            RowsByTurns::inSubqueries);
+    return mayStop && isLone(visited) ? of(List.of((Plan.FunctionScan) visited)) : visited;
+  }
+
+  private static Expr inSubqueries(Expr expr) {
+    return Exprs.mapSubquery(
+        Exprs.mapChildren(expr, RowsByTurns::inSubqueries),
+        query -> whereNoticed(query, expr instanceof Expr.Exists));
   }
 
   public static Plan of(List<Plan.FunctionScan> scans) {
@@ -86,8 +136,23 @@ public record RowsByTurns(List<Member> members) implements TableFunction.Body {
               : new Resumed(member, arguments[used], environment));
       used += count;
     }
+    List<Runnable> closers = new ArrayList<>();
+    for (Iterator<?> source : sources) {
+      if (source instanceof Resumed routine && !routine.cursor.equals(NO_CURSOR)) {
+        closers.add(
+            environment.service(RoutineCall.Runner.class).takeOver((String) routine.cursor));
+      }
+    }
+    if (closers.isEmpty() && members.size() == 1 && !members.getFirst().numbered()) {
+      return sources.getFirst();
+    }
     return new TableFunction.OnDemand() {
       private long made;
+
+      @Override
+      public void abandon() {
+        closers.forEach(Runnable::run);
+      }
 
       @Override
       public boolean hasNext() {

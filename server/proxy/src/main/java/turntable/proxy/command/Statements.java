@@ -504,6 +504,11 @@ public final class Statements {
     }
 
     @Override
+    public Runnable takeOver(String cursor) {
+      return context.portals().takeOver(cursor);
+    }
+
+    @Override
     public void commit() {
       commitUnderTimeout();
     }

@@ -2,9 +2,11 @@ package turntable.proxy.cursor;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.spi.SessionInfo;
@@ -25,6 +27,10 @@ public final class Portals implements OpenCursors {
   private record Numbered(long number, Portal portal, long bytes) {}
 
   private final Map<String, Numbered> byName = new HashMap<>();
+
+  /** The cursors that are part of another query, and end with that. */
+  private final Set<String> inner = new HashSet<>(0);
+
   private final Holdings memory = new Holdings(MemoryAccount.ofHeap(), "this session's cursors");
   private long bytes;
   private long opened;
@@ -81,19 +87,22 @@ public final class Portals implements OpenCursors {
   public void close(String name) {
     Numbered closed = byName.remove(name);
     if (closed != null) {
-      close(closed);
+      inner.remove(name);
+      closed.portal().close();
+      bytes -= closed.bytes();
+      memory.shrinkTo(bytes);
     }
   }
 
-  private void close(Numbered removed) {
-    removed.portal().close();
-    bytes -= removed.bytes();
-    memory.shrinkTo(bytes);
+  /** Makes a cursor part of a running query, which closes it by the action that is returned. */
+  public Runnable takeOver(String name) {
+    inner.add(name);
+    return () -> close(name);
   }
 
   public List<SessionInfo.CursorInfo> list() {
     return byName.entrySet().stream()
-        .filter(each -> !each.getKey().isEmpty())
+        .filter(each -> !each.getKey().isEmpty() && !inner.contains(each.getKey()))
         .map(each -> each.getValue().portal().describe(each.getKey()))
         .toList();
   }
@@ -115,7 +124,7 @@ public final class Portals implements OpenCursors {
 
   @Override
   public void closeSince(long mark) {
-    closeIf(each -> each.number() >= mark);
+    closeIf((name, each) -> each.number() >= mark && !inner.contains(name));
   }
 
   public long rowBytes() {
@@ -130,7 +139,7 @@ public final class Portals implements OpenCursors {
   }
 
   public void closeAll() {
-    closeSince(0);
+    closeIf((_, _) -> true);
   }
 
   /** The cursors that the commit must read to their ends, as their snapshots end with it. */
@@ -150,7 +159,7 @@ public final class Portals implements OpenCursors {
 
   @Override
   public void endTransaction(boolean committed) {
-    closeIf(each ->
+    closeIf((_, each) ->
         each.number() >= openedBeforeTransaction && !(committed && outlivesCommit(each.portal())));
     noteAllHeld();
   }
@@ -160,15 +169,14 @@ public final class Portals implements OpenCursors {
     openedBeforeTransaction = opened;
   }
 
-  private void closeIf(Predicate<Numbered> test) {
-    byName
-        .values()
-        .removeIf(each -> {
-          boolean closing = test.test(each);
-          if (closing) {
-            close(each);
-          }
-          return closing;
-        });
+  /** One that is closed may close its inner ones. */
+  private void closeIf(BiPredicate<String, Numbered> test) {
+    List<String> names = new ArrayList<>(0);
+    byName.forEach((name, each) -> {
+      if (test.test(name, each)) {
+        names.add(name);
+      }
+    });
+    names.forEach(this::close);
   }
 }

@@ -21,6 +21,9 @@ public interface Commands {
 
   Executed resolve(Statement.Execute execute);
 
+  /** Hides a cursor from the client, and returns what closes it. */
+  Runnable takeOver(String cursor);
+
   /** Commits, with all that was put off until then. */
   void commit();
 

@@ -68,6 +68,7 @@ public final class RoutineRunner implements Nesting.Routines {
   final Deque<Interpreter> interpreters = new ArrayDeque<>(0);
 
   private final Deque<Frame> frames = new ArrayDeque<>(0);
+  private long pausedCalls;
 
   public RoutineRunner(Session session, Planning planning, Executor executor, Commands commands) {
     this.session = session;
@@ -84,6 +85,16 @@ public final class RoutineRunner implements Nesting.Routines {
 
   String newCursorName() {
     return "<unnamed portal " + session.nextCursorNumber() + ">";
+  }
+
+  /** Clients see the numbers of unnamed portals, so a paused call takes none of those. */
+  String newNameOfPausedCall() {
+    return "<paused call " + ++pausedCalls + ">";
+  }
+
+  @Override
+  public Runnable takeOver(String cursor) {
+    return commands.takeOver(cursor);
   }
 
   @Override

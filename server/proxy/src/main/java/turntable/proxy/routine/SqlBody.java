@@ -47,7 +47,9 @@ record SqlBody(RoutineRunner routines, RoutineCall call, Frame frame, SqlRunner 
         boolean answers = ++number == statements.size() && returns();
         SqlRunner.Ready ready = sql.prepare(statement);
         if (answers && call.portion() == Portion.FIRST_ROWS && showsItsPace(ready)) {
-          cursors().open(declareCursor(frame), "NO SCROLL", ready);
+          Variable cursor = declareCursor(frame);
+          cursor.value = routines.newNameOfPausedCall();
+          cursors().open(cursor, "NO SCROLL", ready);
           return nextRow();
         }
         last = sql.run(ready, answers && !call.routine().returnsSet() ? 1 : SqlRunner.ALL);

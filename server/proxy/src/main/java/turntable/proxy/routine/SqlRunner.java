@@ -264,9 +264,9 @@ final class SqlRunner {
     long[] tables = plan.statement().tableIds();
     boolean stops =
         most != ALL
-            && plan.hasEffects()
-            && !plan.callsRoutines()
-            && RowSteps.showInFetches(plan.bound());
+            && (plan.callsRoutines()
+                ? RowSteps.mayPauseCall(plan.bound())
+                : plan.hasEffects() && RowSteps.showInFetches(plan.bound()));
     if (tables.length == 0 && !plan.writes() && !stops) {
       if (RelationLocks.readsSequence(plan, session.transaction().entries())) {
         routines.executor.lockTablesOf(

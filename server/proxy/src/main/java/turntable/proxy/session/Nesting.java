@@ -58,6 +58,11 @@ public final class Nesting implements RoutineCall.Runner {
     return requireNonNull(runner).call(call, arguments, caller);
   }
 
+  @Override
+  public Runnable takeOver(String cursor) {
+    return requireNonNull(runner).takeOver(cursor);
+  }
+
   public @Nullable Object @Nullable [] fire(
       TriggerEvent event, Item relation, long tableId, @Nullable Supplier<QueryView> rows) {
     calls++;
