@@ -26,7 +26,7 @@ A member is *in*, *out* (it does not count, but a recovery waits for it) or *exc
 | It is waited for before it counts again | The entry that puts it back commits on itself and the leader. The leader returns with an old disk, and agrees with the third member that it is excused. |
 | Each step is committed before the next, and after an entry of the leader's own term | Two leaders take steps in opposite directions. |
 
-The search covers three members with up to four entries after the first and one lost disk (3.7 million states), and five members with two lost disks and two entries after any first one (21 million, in 12 minutes). CI has one entry fewer in each.
+The search covers three members with up to four entries after the first and one lost disk (3.7 million states, before the rule for a restarted majority), and five members with two lost disks and two entries after any first one (21 million, in 12 minutes). CI has one entry fewer in each.
 An old disk may hold any log that ever existed.
 
 ## A group that has grown
@@ -36,11 +36,9 @@ After a power cut A starts with the copy, and B with an old or empty disk. By th
 
 | Option | Verdict |
 | --- | --- |
-| Excuse a member only while fewer than a majority have restarted | Safe whatever the group has become. But a power cut, or `down` and `up`, beside a dead member would need a person again. |
+| Excuse a member only while fewer than a majority have restarted | Chosen. Safe whatever the group has become. A power cut, or `down` and `up`, beside a dead member needs a person, as it did before. `GROWING` checks it. |
 | Wait also for the addresses that the settings name and the log lacks | They may be empty, and then prove nothing. |
-| If a majority has restarted and a restarted member's settings name such an address, excuse nobody | Chosen. A lone member's disk is already held against its settings in this way. `GROWING` checks it. |
-
-It cannot help if the settings of both machines go back with their disks. The nodes' sightings then stop the catalog, as they do for any majority of old disks.
+| If a majority has restarted and a restarted member's settings name such an address, excuse nobody | Built (5b749b4f), and replaced. A machine that is restored whole has its old settings too, and then only the nodes' sightings stopped the catalog. That gave up a promise about data for one about service. |
 
 ## How soon
 
@@ -67,8 +65,6 @@ These are single runs of sixteen nodes on four busy cores, under payments. Each 
 - A forced recovery may find too few voters, as when one of three is excused and running and a second is gone for good. Its leader then puts everyone back in one entry.
   The member that was left out still has the old list, and counts as an old disk until it has caught up.
 - Members that were silent for 30 s cannot stand in for a voter that dies before they wake, though they are sound. Say two of five are out and commit with A and B while C is down. Old disks at A and B would then agree with C that the two are excused.
-- If both voters of three come back with old disks, they no longer wait for an excused member that has been put back since. That is a majority of lost disks.
-  The member is heard if it runs, and the other nodes' sightings stop the catalog as before.
 
 ## Checks
 

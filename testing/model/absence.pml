@@ -2,7 +2,7 @@
  * Taking a catalog member out of the voters, and putting it back.
  *
  * An entry says who is out, and which of those are excused. Whoever is out does not count toward a
- * commit or an election. A recovery waits for all but the excused. A majority is always one of the
+ * commit or an election. A recovery waits for all but the excused, unless most have restarted. A majority is always one of the
  * whole group. A member goes in -> out -> excused and back, by one committed entry for each step.
  *
  * Any member may be taken out or put back at any time, dead or not, and any may call a recovery.
@@ -54,7 +54,6 @@ typedef Member {
   byte vouches /* the suspects that are trusted once they have its log */
 };
 Member m[N];
-byte configured = FOUNDERS; /* the members that the settings name */
 byte suspects = ALL & ~FOUNDERS, losses, newestTerm = 1, acknowledged = 1;
 
 hidden byte k, set, highest, out, excused;
@@ -108,11 +107,11 @@ byte a, b, next;
 
 #if defined(NO_AWAITING_THE_OUT)
 #define AWAITED(i) (GROUP(i) & ~OUT(i))
-#elif defined(NO_HEEDING_SETTINGS)
+#elif defined(NO_AWAITING_ALL)
 #define AWAITED(i) (GROUP(i) & ~EXCUSED(i))
 #else
-#define MAY_HAVE_GROWN(i) (configured != GROUP(i) && SIZE(GROUP(i) & ~EXCUSED(i) & suspects) >= MAJORITY(i))
-#define AWAITED(i) (MAY_HAVE_GROWN(i) -> GROUP(i) : GROUP(i) & ~EXCUSED(i))
+#define MOST_RESTARTED(i) (SIZE(GROUP(i) & ~EXCUSED(i) & suspects) >= MAJORITY(i))
+#define AWAITED(i) (MOST_RESTARTED(i) -> GROUP(i) : GROUP(i) & ~EXCUSED(i))
 #endif
 
 /* The recovery that needs all awaited members but one. It is no rule of ours: see the journal. */
@@ -131,7 +130,7 @@ inline follow(who, newTerm) {
 
 inline append(l) {
   e[entries].term = m[l].term; e[entries].out = out; e[entries].excused = excused;
-  e[entries].members = GROUP(l) | added; configured = configured | added; added = 0;
+  e[entries].members = GROUP(l) | added; added = 0;
   e[entries].earlier = e[m[l].log].earlier | BIT(entries);
   m[l].log = entries; entries++;
   m[l].settled = false; m[l].acks = BIT(l) & COUNTED(l); m[l].proves = suspects & GROUP(l)

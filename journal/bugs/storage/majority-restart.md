@@ -2,7 +2,7 @@
 
 Found by the review that made the list of known bugs.
 
-A member that had died earlier is [taken out of the voters](../../decisions/dead-members.md), and is not waited for. What remains is a voter that fails together with the others, and stays away.
+A member that had died earlier is [taken out of the voters](../../decisions/dead-members.md), and is not waited for while fewer than a majority restart. What remains is a majority that restarts while any member stays away.
 
 **Open: no safe fix exists while a member may come back with an old disk.** Take the members A, B and C, and two runs.
 

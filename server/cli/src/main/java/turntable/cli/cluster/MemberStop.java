@@ -28,10 +28,11 @@ public final class MemberStop {
     }
     CatalogStatus status = cluster.catalogStatus();
     for (Deadline patience = Deadline.after(MAX_WAIT);
-        status.dependsOn(node.address()) && !status.awaited().isEmpty();
+        !status.awaitedAfterRestartOf(node.address()).isEmpty();
         status = cluster.catalogStatus()) {
       if (patience.passed()) {
-        String missing = namesOf(status.awaited(), cluster.description());
+        String missing =
+            namesOf(status.awaitedAfterRestartOf(node.address()), cluster.description());
         throw new IllegalStateException(
             "if "
                 + node.name()

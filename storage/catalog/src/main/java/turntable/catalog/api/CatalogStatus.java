@@ -47,10 +47,26 @@ public record CatalogStatus(
     return members.stream().filter(seat -> seat.health() == health).map(Seat::address).toList();
   }
 
-  /**
-   * The members that are down, and that the catalog would wait for once it had lost its majority.
-   */
+  /** The members that are down, and that the catalog waits for if it has no leader. */
   public List<Address> awaited() {
-    return with(Health.DOWN).stream().filter(member -> !absences.isExcused(member)).toList();
+    long restarted =
+        Stream.of(Health.SUSPECT, Health.LOST_DISK, Health.DOWN)
+            .flatMap(health -> with(health).stream())
+            .filter(member -> !absences.isExcused(member))
+            .count();
+    return with(Health.DOWN).stream()
+        .filter(member -> restarted > members.size() / 2 || !absences.isExcused(member))
+        .toList();
+  }
+
+  /** The members that are down, and that the catalog would wait for if this one restarted. */
+  public List<Address> awaitedAfterRestartOf(Address member) {
+    List<Address> down = with(Health.DOWN);
+    List<Address> voters = down.stream().filter(each -> !absences.isExcused(each)).toList();
+    boolean makesMajority = !absences.isExcused(member) && voters.size() + 1 > members.size() / 2;
+    if (makesMajority && voters.size() < down.size()) {
+      return down;
+    }
+    return dependsOn(member) ? voters : List.of();
   }
 }

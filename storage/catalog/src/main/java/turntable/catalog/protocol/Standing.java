@@ -18,7 +18,6 @@ import turntable.net.Address;
  * @param clockMillis its time of day, or 0 from a release that does not tell it
  * @param out the members that its log has taken out of the voters
  * @param excused those among them that a recovery would not wait for
- * @param seeds the members that its settings name
  */
 public record Standing(
     Address address,
@@ -36,8 +35,7 @@ public record Standing(
     @Nullable Sighting objection,
     long clockMillis,
     List<Address> out,
-    List<Address> excused,
-    List<Address> seeds) {
+    List<Address> excused) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

@@ -218,8 +218,9 @@ final class Elections {
                 .filter(each -> each.trust() != Trust.TRUSTED && !away.isExcused(each.address()))
                 .count()
             >= majority;
-    List<Address> excused =
-        mostRestarted && mayHaveGrown(self, present) ? List.of() : away.excused();
+    // Otherwise they may all have disks from before the group grew, and be a minority by now. Only
+    // an excused member could tell them.
+    List<Address> excused = mostRestarted ? List.of() : away.excused();
     List<Address> answering = present.stream().map(Standing::address).toList();
     List<Address> missing =
         self.members().stream()
@@ -233,12 +234,7 @@ final class Elections {
       LOG.warn(
           tooManyLost
               ? "most catalog members lost their disks; only an explicit recovery can go on"
-              : "the catalog is waiting for all its voters; missing: " + missing);
-      if (!excused.equals(away.excused())) {
-        LOG.warn(
-            "it waits for {} too, since the settings name members that this log lacks; if those were removed or never added, delete them from cluster.json and start the members again",
-            away.excused());
-      }
+              : "the catalog is waiting for these members: " + missing);
     }
     if (!missing.isEmpty()
         || tooManyLost
@@ -249,7 +245,7 @@ final class Elections {
     } else if (++suspectTicks >= RECOVERY_TICKS
         && mayLead()
         && Collections.max(present, byNewestLog(away)).equals(self)
-        && (consented || needsNoHearing(excused, mostRestarted) || witnesses.allowRecovery(self))) {
+        && (consented || needsNoHearing(excused) || witnesses.allowRecovery(self))) {
       node.toFollower(Math.max(highestTerm(others), consented ? termAfterLoss : 0));
       if (self.members().equals(List.of(self.address()))) {
         node.toSingletonLeader();
@@ -261,19 +257,9 @@ final class Elections {
     }
   }
 
-  /**
-   * If most of the group have restarted, they may all have disks from before it grew, and be a
-   * minority by now. Only an excused member could tell them, and only their settings hint at it.
-   */
-  private static boolean mayHaveGrown(Standing self, List<Standing> present) {
-    return present.stream()
-        .anyMatch(
-            each -> each.trust() != Trust.TRUSTED && !self.members().containsAll(each.seeds()));
-  }
-
   /** A hearing waits seconds for the nodes that died with an excused member. */
-  private boolean needsNoHearing(List<Address> excused, boolean mostRestarted) {
-    return !excused.isEmpty() && !mostRestarted && !witnesses.holdTheCatalogBack();
+  private boolean needsNoHearing(List<Address> excused) {
+    return !excused.isEmpty() && !witnesses.holdTheCatalogBack();
   }
 
   private static Comparator<Standing> byNewestLog(Absences away) {

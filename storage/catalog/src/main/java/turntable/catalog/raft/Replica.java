@@ -52,7 +52,6 @@ public final class Replica {
   private record Group(Object source, List<Address> members) {}
 
   private final Address self;
-  private final List<Address> seeds;
   private final long incarnation;
   private final Transport transport;
   private final Disk disk;
@@ -89,7 +88,6 @@ public final class Replica {
   Replica(Machine machine, RaftThread thread, Identity identity, StoredState stored)
       throws IOException {
     this.self = machine.address();
-    this.seeds = machine.seeds();
     this.transport = machine.transport();
     this.disk = machine.disk();
     this.random = machine.random();
@@ -497,8 +495,7 @@ public final class Replica {
         witnesses.objection(),
         thread.scheduler().wallClockMillis(),
         away.out(),
-        away.excused(),
-        seeds);
+        away.excused());
   }
 
   /** Read after the state, it covers all that this member has shown of that as leader. */

@@ -56,7 +56,6 @@ class ElectionsTest {
         null,
         0,
         List.of(),
-        List.of(),
-        members);
+        List.of());
   }
 }

@@ -95,7 +95,7 @@ class AbsenceTest extends ThreeMembers {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void bothMayRestartAtOnce(boolean pastASnapshot) {
+  void twoThatRestartAtOnceWaitForTheThird(boolean pastASnapshot) {
     startAndLoseOne();
     for (int i = 0; pastASnapshot && i < 2 * SNAPSHOT_ENTRIES; i++) {
       var _ = writer.reserve(1, 1, deadline());
@@ -105,11 +105,21 @@ class AbsenceTest extends ThreeMembers {
     follower.losePower();
     leader.startIfDown();
     follower.startIfDown();
-    write();
+    assertThat(read()).isNull();
+    assertThat(status().awaited()).containsExactly(absent.address);
     absent.replaceDisk(new SimulatedDisk());
     absent.startIfDown();
     write();
     assertAllAreBack();
+  }
+
+  @Test
+  void aSecondStopWouldNeedTheMemberThatIsOut() {
+    startAndLoseOne();
+    assertThat(status().awaitedAfterRestartOf(follower.address)).isEmpty();
+    follower.losePower();
+    assertThat(status().awaitedAfterRestartOf(leader.address))
+        .containsExactlyInAnyOrder(follower.address, absent.address);
   }
 
   @Test
@@ -232,7 +242,6 @@ class AbsenceTest extends ThreeMembers {
     }
     write();
     rest.forEach(SimulatedMember::losePower);
-    members.forEach(member -> member.settingsName(five));
     leader.replaceDisk(ofLeader);
     follower.replaceDisk(ofFollower);
     leader.startIfDown();

@@ -184,6 +184,7 @@ final class Simulation {
     List<SimulatedMember> group = new ArrayList<>(members);
     group.removeIf(member -> !leader.members().contains(member.address));
     group.forEach(member -> member.settingsName(leader.members()));
+    int size = group.size();
     Collections.shuffle(group, world.random);
     CompletableFuture<Long> before = client.reserve(1, 1, deadline());
     for (int dead = (group.size() - 1) / 2; dead > 0; dead--) {
@@ -191,10 +192,15 @@ final class Simulation {
       world.runFor(Duration.ofMillis(world.random.nextInt(1500)));
     }
     world.runFor(Duration.ofSeconds(3));
+    // A majority that restarts waits for the dead too, which the storms cover.
+    int mayRestart = group.size() == size ? size : size / 2;
     if (world.oneIn(2)) {
       group.getFirst().loseData();
     }
-    group.stream().filter(_ -> world.oneIn(2)).forEach(SimulatedMember::losePower);
+    group.stream()
+        .limit(mayRestart)
+        .filter(_ -> world.oneIn(2))
+        .forEach(SimulatedMember::losePower);
     group.forEach(SimulatedMember::startIfDown);
     CompletableFuture<Long> after = client.reserve(1, 1, deadline());
     world.runFor(Duration.ofSeconds(2));
