@@ -11,3 +11,10 @@ Found by a model tester of the operator's tools.
 **Cost.** Such a write still moves its table to A meanwhile, as any that B cannot run does.
 
 **Test.** `GuardTest.aFunctionThatEngineBLacksIsNoDrift`.
+
+## Again, after a4f7e0ac
+
+**Open.** A model tester found it twice in two runs, with a new proxy and an old engine A. `GROUP BY CUBE (s COLLATE "C", s)` is now bound as in PostgreSQL, and an old engine A binds its text the old, wrong way.
+A sample then blames engine B's rule for grand totals, and every `ROLLUP` stays on A until the report is released. No client gets a wrong answer from B.
+
+An old engine does not say that its plan differed. The proxy could take every mismatch for unknown while engine A runs another build, but would then miss real drift during each upgrade. That was not built.

@@ -6,7 +6,9 @@ Found by retelling the reports of dashboard users.
 A number in `jsonb` was hashed as a double, and a numeric by its lowest 64 bits. Bytes were hashed with a factor of 31, under which neighbouring addresses collide too.
 The hash could not simply change, since the catalog compares it between commits of two releases. So keys keep the old one as `lastingHash`, where a collision costs only time.
 Indexes on `jsonb` and arrays store it too, and at first kept the old one as well. Then 1,000 inserts into 60,000 rows with such a unique key took 3.4 s, against 0.08 s with short ids.
-So those indexes got a new fingerprint, and are built again. `HashesTest` pins both hashes, and `StoredHashesTest` opens the old indexes.
+So those indexes got a new fingerprint (22d70422), and that was taken back. A model tester upgraded a table of 1.5 million rows with such a key: the new writer read the whole table before its first insert,
+which stalled writes for 9 s and refused four. On a large table it would be hours. The cure is to keep the old index in use until a new one is built, after the cluster's version has risen.
+That is open, as `long-numbers-in-indexes`. `HashesTest` pins the stored hash, and `StoredHashesTest` opens the old indexes.
 
 **A join outlived its cancel.** With those keys the client got `57014`, but the engine kept a core. Only scans, calls and probes looked for a cancel, so any loop over rows that were already held was deaf:
 filling a hash table, sorting texts or documents, `ALL` over a long array, and every pass of a window. Each now counts its steps with `Effort`.

@@ -6,8 +6,10 @@ import java.math.BigInteger;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HashesTest {
   private record Clock(ZoneId timeZone, long transactionTime, long statementTime)
@@ -53,7 +55,7 @@ class HashesTest {
     assertThat(codec.hash(read(codec, one))).isEqualTo(codec.hash(read(codec, other)));
   }
 
-  /** These are what release a4f7e0ac sends to the catalog for keys. */
+  /** These are what release a4f7e0ac stores in indexes, and sends to the catalog for keys. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -77,23 +79,12 @@ class HashesTest {
     assertThat(codec.lastingHash(read(codec, text))).isEqualTo(hash);
   }
 
-  /** Indexes store these, and those of other types are the lasting ones. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          JSONB    | false | {"id": [7300000000000000001, "x"]}     | -7631952775608502304
-          JSONB    | true  | {7300000000000000001}                  | -8746665071794286507
-          NUMERIC  | false | 36893488147419103233.5                 | 8527295342203871986
-          NUMERIC  | true  | {36893488147419103233,NULL}            | 685911991853573709
-          BYTEA    | false | \\x0102ff                              | 148334617389961376
-          INET     | false | 2001:db8::1                            | 2149146102655472250
-          """)
-  void hashesChangeOnlyWithTheFingerprintsOfIndexes(
-      TypeKind kind, boolean array, String text, long hash) {
-    TypeCodec codec = codec(kind, array);
-    assertThat(codec.hash(read(codec, text))).isEqualTo(hash);
+  @Test
+  @ExpectedToFail(value = "long-numbers-in-indexes", withExceptions = AssertionError.class)
+  void indexesTellLongNumbersApart() {
+    TypeCodec codec = codec(TypeKind.JSONB, false);
+    assertThat(codec.lastingHash(read(codec, "[7300000000000000001]")))
+        .isNotEqualTo(codec.lastingHash(read(codec, "[7300000000000000002]")));
   }
 
   private static TypeCodec codec(TypeKind kind, boolean array) {

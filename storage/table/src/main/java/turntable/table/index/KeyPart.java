@@ -45,15 +45,6 @@ record KeyPart(int field, int nullTest, SqlType type, boolean descending, boolea
         && type.kind() != TypeKind.CHAR;
   }
 
-  /** Whether release a4f7e0ac stored other hashes, which long numbers shared. */
-  boolean isRehashed() {
-    return !isOrdered()
-        && switch (type.kind()) {
-          case JSONB, NUMERIC, BYTEA, INET, RECORD -> true;
-          default -> false;
-        };
-  }
-
   /** Returns whether the bytes stand for this value alone. */
   boolean write(Vector values, int row, EntryBytes out) {
     if (values instanceof Vector.Longs numbers && !numbers.isNull(row)) {
@@ -75,7 +66,7 @@ record KeyPart(int field, int nullTest, SqlType type, boolean descending, boolea
     out.add(PRESENT);
     int start = out.size();
     boolean exact = isOrdered();
-    switch (exact ? value : Types.codec(type).hash(value)) {
+    switch (exact ? value : Types.codec(type).lastingHash(value)) {
       case Long number -> out.addNumber(number);
       case String text -> exact = writeBytes(significant(text).getBytes(UTF_8), out);
       case byte[] bytes -> exact = writeBytes(bytes, out);

@@ -139,7 +139,6 @@ public final class TableIndexes {
       meaning
           .append(part.descending() ? "D" : "A")
           .append(part.nullsFirst() ? "F" : "L")
-          .append(parts.getLast().isRehashed() ? "H" : "")
           .append(describe(tree, value));
     }
     StoredTree where = declared.where();
