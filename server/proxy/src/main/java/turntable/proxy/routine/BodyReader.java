@@ -42,7 +42,7 @@ public record BodyReader(Session session, Planning planning) {
   }
 
   private void check(RoutineCall call, RoutineCode code) {
-    Frame frame = frameOf(call, code);
+    Locals frame = frameOf(call, code);
     Procedural.Body body = code.body();
     if (body != null) {
       if (PseudoType.isTrigger(call.routine().result())) {
@@ -80,7 +80,7 @@ public record BodyReader(Session session, Planning planning) {
   }
 
   private List<Forecast.Gap> read(
-      RoutineCall call, Consumer<Frame> furnish, Consumer<RoutineCode.Meaning> visitor) {
+      RoutineCall call, Consumer<Locals> furnish, Consumer<RoutineCode.Meaning> visitor) {
     RoutineCode code;
     try {
       code = new RoutineCode(call.name(), call.routine());
@@ -88,7 +88,7 @@ public record BodyReader(Session session, Planning planning) {
       // It was restored with check_function_bodies off.
       return List.of(new Forecast.Gap(call.name(), 0, error));
     }
-    Frame frame = frameOf(call, code);
+    Locals frame = frameOf(call, code);
     furnish.accept(frame);
     return RoutineRunner.withSettings(
         session,
@@ -114,7 +114,7 @@ public record BodyReader(Session session, Planning planning) {
                 : PseudoType.of(oid) != null ? Value.RECORD : RoutineTypes.resolve(oid, names));
   }
 
-  private Frame frameOf(RoutineCall call, RoutineCode code) {
-    return new Frame(session, call, code, new Object[call.types().size()], 0);
+  private Locals frameOf(RoutineCall call, RoutineCode code) {
+    return new Locals(session, call, code, new Object[call.types().size()], 0);
   }
 }

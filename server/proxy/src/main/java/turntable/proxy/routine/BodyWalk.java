@@ -22,7 +22,7 @@ import turntable.sql.type.SqlType;
 /** Plans the statements of one body, in all its branches, with variables that have no values. */
 final class BodyWalk {
   private final String routine;
-  private final Frame frame;
+  private final Locals frame;
   private final Meanings meanings;
   private final Consumer<Meaning> visitor;
   private final Map<Variable, Meaning> declaredQueries = new HashMap<>();
@@ -30,7 +30,7 @@ final class BodyWalk {
   private final boolean isVolatile;
   private int line;
 
-  BodyWalk(RoutineCall call, Frame frame, Meanings meanings, Consumer<Meaning> visitor) {
+  BodyWalk(RoutineCall call, Locals frame, Meanings meanings, Consumer<Meaning> visitor) {
     this.routine = call.name();
     this.isVolatile = call.routine().isVolatile();
     this.frame = frame;

@@ -21,7 +21,7 @@ import turntable.sql.type.SqlType;
 /**
  * A routine's cursors. They are the session's own, so a client can fetch from one that it is given.
  */
-record Cursors(RoutineRunner routines, Frame frame, SqlRunner sql) {
+record Cursors(RoutineRunner routines, Locals frame, SqlRunner sql) {
   void open(Procedural.Open open) {
     Variable variable = frame.variable(open.cursor());
     if (!variable.declared.equals(SqlType.REFCURSOR)) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.bind.Variables;
 
 /** What a trigger's EXECUTE can name: its arguments, and the transition tables. */
-record DynamicVariables(Frame frame, List<Value> using) implements Variables {
+record DynamicVariables(Locals frame, List<Value> using) implements Variables {
   boolean hasTables() {
     Found tables = frame.find(List.of(TABLES));
     return tables != null && !requireNonNull(tables.fields()).isEmpty();

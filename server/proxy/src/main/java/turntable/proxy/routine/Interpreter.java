@@ -40,7 +40,7 @@ final class Interpreter {
   private final RoutineRunner routines;
   private final Session session;
   private final RoutineCall call;
-  private final Frame frame;
+  private final Locals frame;
   private final SqlRunner sql;
   private final Results results;
   private final Raising raising;
@@ -55,7 +55,7 @@ final class Interpreter {
   private @Nullable SqlException placed;
 
   Interpreter(
-      RoutineRunner routines, RoutineCall call, Frame frame, SqlRunner sql, boolean mayCommit) {
+      RoutineRunner routines, RoutineCall call, Locals frame, SqlRunner sql, boolean mayCommit) {
     this.routines = routines;
     this.session = routines.session;
     this.call = call;

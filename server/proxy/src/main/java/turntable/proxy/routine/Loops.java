@@ -28,7 +28,7 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /** What PL/pgSQL's loops go round for. */
-record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
+record Loops(Locals frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   /** No variable can have this name. */
   private static final String CURSOR = "the cursor of the loop";
 

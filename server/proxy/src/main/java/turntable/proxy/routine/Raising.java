@@ -15,7 +15,7 @@ import turntable.sql.memory.WorkMemory;
 import turntable.sql.syntax.Procedural;
 
 /** RAISE, and which errors a handler takes. */
-record Raising(Session session, Frame frame, SqlRunner sql) {
+record Raising(Session session, Locals frame, SqlRunner sql) {
   private static final Map<String, Character> FIELDS =
       Map.of(
           "errcode",

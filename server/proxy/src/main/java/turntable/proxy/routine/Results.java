@@ -24,7 +24,7 @@ import turntable.sql.type.Types;
 /** Gathers what one call returns, and fits it to the routine's declared result. */
 final class Results {
   private final RoutineCall call;
-  private final Frame frame;
+  private final Locals frame;
   private final List<@Nullable Object> values = new ArrayList<>(1);
 
   /** The fields of its result, if that is a record and they are known. */
@@ -33,7 +33,7 @@ final class Results {
   /** What RETURN gave. It is converted only at the end, where no handler can catch a failure. */
   private @Nullable Value returned;
 
-  Results(RoutineCall call, Frame frame) {
+  Results(RoutineCall call, Locals frame) {
     this.call = call;
     this.frame = frame;
     this.fields =

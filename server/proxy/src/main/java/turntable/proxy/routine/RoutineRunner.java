@@ -67,7 +67,7 @@ public final class RoutineRunner implements Nesting.Routines {
   /** The calls in PL/pgSQL that are under way, innermost first. */
   final Deque<Interpreter> interpreters = new ArrayDeque<>(0);
 
-  private final Deque<Frame> frames = new ArrayDeque<>(0);
+  private final Deque<Locals> frames = new ArrayDeque<>(0);
   private long pausedCalls;
 
   public RoutineRunner(Session session, Planning planning, Executor executor, Commands commands) {
@@ -219,11 +219,12 @@ public final class RoutineRunner implements Nesting.Routines {
       @Nullable Object[] arguments,
       @Nullable CallerSnapshot snapshot,
       boolean mayCommit,
-      Consumer<Frame> furnish) {
+      Consumer<Locals> furnish) {
     requireStack();
     Routine routine = call.routine();
-    Frame frame =
-        new Frame(session, call, code, arguments, frames.isEmpty() ? 0 : frames.getFirst().bytes());
+    Locals frame =
+        new Locals(
+            session, call, code, arguments, frames.isEmpty() ? 0 : frames.getFirst().bytes());
     furnish.accept(frame);
     SqlRunner sql = new SqlRunner(this, code, frame, snapshot);
     Procedural.Body body = code.body();

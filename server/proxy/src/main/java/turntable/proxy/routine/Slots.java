@@ -21,13 +21,13 @@ final class Slots {
 
   private record Fields(RowShape shape, List<Variable> variables) {}
 
-  private final Frame frame;
+  private final Locals frame;
   private final Map<Variable, Fields> records = new HashMap<>(0);
 
   /** The records of no declared type, in the order in which they got their fields. */
   private final List<Variable> shaped = new ArrayList<>(0);
 
-  Slots(Frame frame) {
+  Slots(Locals frame) {
     this.frame = frame;
   }
 

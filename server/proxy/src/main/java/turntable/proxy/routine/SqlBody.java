@@ -19,15 +19,15 @@ import turntable.sql.type.TypeKind;
  * Runs one call of a body in SQL. Between the rows of {@link RowsByTurns}, a cursor holds its
  * place.
  */
-record SqlBody(RoutineRunner routines, RoutineCall call, Frame frame, SqlRunner sql) {
+record SqlBody(RoutineRunner routines, RoutineCall call, Locals frame, SqlRunner sql) {
   /** No parameter can have this name. */
   private static final List<String> CURSOR = List.of("\0cursor");
 
-  static void resumeIn(Frame frame, Object cursor) {
+  static void resumeIn(Locals frame, Object cursor) {
     declareCursor(frame).value = cursor;
   }
 
-  private static Variable declareCursor(Frame frame) {
+  private static Variable declareCursor(Locals frame) {
     return frame.declare(CURSOR.getFirst(), SqlType.REFCURSOR, false);
   }
 

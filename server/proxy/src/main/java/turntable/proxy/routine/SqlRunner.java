@@ -58,7 +58,7 @@ final class SqlRunner {
 
   private final RoutineRunner routines;
   private final Session session;
-  private final Frame frame;
+  private final Locals frame;
   private final Meanings meanings;
 
   /** Null in a volatile routine, each of whose statements has its own. */
@@ -68,7 +68,7 @@ final class SqlRunner {
   long rowCount;
 
   SqlRunner(
-      RoutineRunner routines, RoutineCode code, Frame frame, @Nullable CallerSnapshot snapshot) {
+      RoutineRunner routines, RoutineCode code, Locals frame, @Nullable CallerSnapshot snapshot) {
     this.routines = routines;
     this.session = routines.session;
     this.frame = frame;

@@ -25,7 +25,7 @@ record TriggerCall(TriggerEvent event, Relation relation) {
         function.id(), function.name(), function.routine(), List.of(), relation.rowType(), null);
   }
 
-  void declareIn(Frame frame) {
+  void declareIn(Locals frame) {
     Trigger trigger = event.trigger();
     RowShape shape = RowShape.of(relation.definition().columns());
     frame.declare("old", relation.rowType(), false).value =
@@ -50,7 +50,7 @@ record TriggerCall(TriggerEvent event, Relation relation) {
     declareTables(frame);
   }
 
-  private void declareTables(Frame frame) {
+  private void declareTables(Locals frame) {
     Map<String, List<RowValue>> tables = new LinkedHashMap<>();
     Trigger.Action action = event.trigger().action();
     TriggerEvent.Tables rows =

@@ -64,7 +64,7 @@ public final class Unfolding {
   private final BareCall query;
   private final RoutineCall call;
   private final RoutineCode code;
-  private final Frame frame;
+  private final Locals frame;
   private final Meanings meanings;
   private final CallSteps steps;
   private final Slots slots;
@@ -82,7 +82,7 @@ public final class Unfolding {
     this.query = query;
     this.call = query.routine();
     this.code = routines.session.services().plans().codeOf(call);
-    this.frame = new Frame(routines.session, call, code, arguments, 0);
+    this.frame = new Locals(routines.session, call, code, arguments, 0);
     this.meanings = new Meanings(routines.session, routines.planning, code, frame);
     this.slots = new Slots(frame);
     this.results =
@@ -309,7 +309,7 @@ public final class Unfolding {
         raise.level().equals("exception")
             && raise.arguments().stream().allMatch(this::isHarmless)
             && raise.options().values().stream().allMatch(this::isHarmless));
-    Frame.Level level = frame.level();
+    Locals.Level level = frame.level();
     Supplier<String> here = place;
     Runnable assemble = slots.assembler();
     steps.raise(() ->

@@ -26,7 +26,7 @@ final class Variable {
   /** For a cursor that was declared with its query: that, and the names which it can see. */
   Procedural.@Nullable Cursor cursor;
 
-  Frame.@Nullable Level level;
+  Locals.@Nullable Level level;
 
   /** The columns of a cursor, in a body that is only being read. */
   @Nullable RowShape rows;

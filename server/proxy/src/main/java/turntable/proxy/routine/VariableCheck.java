@@ -11,7 +11,7 @@ import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Checks, without running a body, that its variables' types exist and suit their uses. */
-record VariableCheck(Frame frame) {
+record VariableCheck(Locals frame) {
   void check(@Nullable Object node) {
     switch (node) {
       case Procedural.Block block -> checkWithin(block.label(), Nodes.children(block));

@@ -18,7 +18,9 @@ class StoredHashesTest {
     String query = "SELECT id FROM charges WHERE body = " + seventh;
     try (EmbeddedCluster cluster = DamagedCluster.restore("hashes.zip", root);
         Client client = new Client(cluster.connect())) {
-      assertThat(client.must("EXPLAIN " + query)).contains("charges_body_key");
+      // All the stored rows share one hash, so the index is worth using only for another value.
+      assertThat(client.must("EXPLAIN SELECT id FROM charges WHERE body = '[]'"))
+          .contains("charges_body_key");
       assertThat(client.run("INSERT INTO charges VALUES (0, " + seventh + ")"))
           .isEqualTo("error 23505");
       assertThat(client.must(query)).isEqualTo("7");

@@ -34,7 +34,7 @@ import turntable.sql.type.SqlType;
 /**
  * The variables of one call, block by block. It counts what they hold as its statement's memory.
  */
-final class Frame implements Variables {
+final class Locals implements Variables {
   record Level(@Nullable Level outer, @Nullable String label, Map<String, Variable> variables) {}
 
   /** A variable, or one of its fields. */
@@ -57,7 +57,7 @@ final class Frame implements Variables {
   private long bytes;
 
   /** A routine in SQL has only its inputs as variables. */
-  Frame(
+  Locals(
       Session session,
       RoutineCall call,
       RoutineCode code,
