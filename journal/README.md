@@ -124,6 +124,7 @@ of bug reports, and codes such as `M1` name performance targets.
 
 - [Loops that stay awake, against the release](runs/awake-loops.md)
 - [The baseline](runs/baseline.md)
+- [Checks after the known wrong answers were closed](runs/right-first.md)
 - [The cases on other paths](runs/replays.md)
 - [Why the checks passed a build that lost writes](runs/blind-checks.md)
 - [Figures before the redesign](runs/figures-before-the-redesign.md)

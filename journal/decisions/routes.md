@@ -30,6 +30,8 @@ The packages `execution` and `trigger` no longer know `Session`, and a test keep
 **A wrong guess.** The first version had a path for reads that call functions, beside one for reads of the session. The test of `EXPLAIN` showed that no plan could take it, since a call of a routine is a use of the session.
 They are one path.
 
+The main job is [as fast as before](../runs/right-first.md).
+
 ## What changed for users
 
 An early write was a try in front of the retry loop, with its own handling of errors. It is now the loop's first attempt. A cached answer passes through the same record as a run (`DriftGuard.noteAnswered`).
