@@ -58,7 +58,7 @@ class CarriedStateTest {
             Planned.class,
             "text recipe literals query tableIds boundParameters fields written prepared described",
             "plan spare resultOpen invalid callsRoutines"),
-        Arguments.of(Portals.class, "byName", "memory bytes opened openedBeforeTransaction"),
+        Arguments.of(Portals.class, "byName", "inner memory bytes opened openedBeforeTransaction"),
         Arguments.of(
             Portal.class,
             "statement text cursor declaredBinary",
