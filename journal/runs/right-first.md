@@ -46,6 +46,7 @@ So these are probably older limits that depend on timing. That was not proved, a
 | The Parquet reader | A missing default, a misread partition value, a refused decimal, a file that killed a proxy, and one that ignored a time-out | Fixed; the partition value is refused by name |
 
 The first full run of CI found that a `COPY` with no columns stored no rows. Whether a client supplies a write's rows had been judged by their columns.
+The second, on 2576a1d4, took 882 s and failed one test: `CarriedStateTest` had not been told of a new field, which is empty whenever a session can move.
 
 ## Not checked
 
