@@ -22,7 +22,7 @@ import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
 import turntable.engine.write.Writer;
 import turntable.engine.write.apply.Preview;
-import turntable.engine.write.piece.Assistant;
+import turntable.engine.write.piece.GuestBatches;
 import turntable.engine.write.seal.ReadValidation;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.BatchProtocol;
@@ -108,7 +108,7 @@ public final class EngineNode implements AutoCloseable {
             settings.batchAnswers());
     writer = new Writer(services, settings.self().address());
     sweeper =
-        new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().assistant());
+        new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().guests());
     departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
@@ -150,10 +150,10 @@ public final class EngineNode implements AutoCloseable {
         owners -> CompletableFuture.completedFuture(writer.pieces().stillOpen(owners)));
     transport.serveBlocking(
         Piece.REHEARSE, piece -> !queries.computesElsewhere() && writer.pieces().rehearse(piece));
-    Assistant assistant = writer.pieces().assistant();
-    transport.serveBlocking(Partnership.RUN, assistant::run);
-    transport.serveBlocking(Partnership.AWAIT, assistant::await);
-    transport.serveBlocking(Partnership.END, silently(end -> count(assistant.end(end))));
+    GuestBatches guests = writer.pieces().guests();
+    transport.serveBlocking(Partnership.RUN, guests::run);
+    transport.serveBlocking(Partnership.AWAIT, guests::await);
+    transport.serveBlocking(Partnership.END, silently(end -> count(guests.end(end))));
     Transactions transactions = writer.transactions();
     transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
     transport.serveBlocking(EngineProtocol.RENEW, transactions::renew);
@@ -169,12 +169,15 @@ public final class EngineNode implements AutoCloseable {
         sent -> finish(PendingFinish.CODEC.fromBytes(sent.note()).after(sent.outcome())));
     transport.serveBlocking(
         EngineProtocol.WARM,
-        silently(warm -> {
-          warm.tables()
-              .forEach(table ->
-                  tables.warm(table.id(), warm.position(), (Definition.Table) table.definition()));
-          transactions.writers().expectTables();
-        }));
+        silently(
+            warm -> {
+              warm.tables()
+                  .forEach(
+                      table ->
+                          tables.warm(
+                              table.id(), warm.position(), (Definition.Table) table.definition()));
+              transactions.writers().expectTables();
+            }));
     IndexService.serve(transport, tables);
     transport.serveBlocking(
         EngineProtocol.HISTORY,
@@ -267,8 +270,9 @@ public final class EngineNode implements AutoCloseable {
       case Request.Read(Call call, Request.Purpose purpose)
           when purpose == Request.Purpose.SAMPLE ->
           costs
-              .sample(() ->
-                  job.memory().computing(() -> Preview.of(new Execution(services, job, call))))
+              .sample(
+                  () ->
+                      job.memory().computing(() -> Preview.of(new Execution(services, job, call))))
               .thenApply(sample -> new Reply.Rows(Sample.CODEC.toBytes(sample), 1, false));
       case Request.Read(Call call, Request.Purpose _) when call.isEarly() ->
           CompletableFuture.completedFuture(readEarly(new Execution(services, job, call)));

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
-import turntable.engine.write.piece.Assistant;
+import turntable.engine.write.piece.GuestBatches;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
@@ -45,7 +45,7 @@ final class Sweeper implements AutoCloseable {
   private final Transport transport;
   private final Transactions transactions;
   private final Jobs jobs;
-  private final Assistant assistant;
+  private final GuestBatches guests;
   private final Set<Address> beingAsked = ConcurrentHashMap.newKeySet();
   private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
@@ -56,8 +56,8 @@ final class Sweeper implements AutoCloseable {
       Catalog catalog,
       Transactions transactions,
       Jobs jobs,
-      Assistant assistant) {
-    this.assistant = assistant;
+      GuestBatches guests) {
+    this.guests = guests;
     this.transport = transport;
     this.transactions = transactions;
     this.jobs = jobs;
@@ -76,18 +76,19 @@ final class Sweeper implements AutoCloseable {
 
   private void sweep() {
     transactions.dropIdleWriters();
-    assistant.sweep();
+    guests.sweep();
     Map<Address, Set<Long>> owners = new HashMap<>();
     BiConsumer<Address, Long> note =
         (proxy, owner) -> owners.computeIfAbsent(proxy, _ -> new HashSet<>()).add(owner);
     transactions.forEachOpen(EVERY, note);
     jobs.forEachOlderThan(EVERY, job -> note.accept(job.caller(), job.owner()));
     silent.keySet().retainAll(owners.keySet());
-    owners.forEach((proxy, held) -> {
-      if (beingAsked.add(proxy)) {
-        Thread.startVirtualThread(() -> ask(proxy, held));
-      }
-    });
+    owners.forEach(
+        (proxy, held) -> {
+          if (beingAsked.add(proxy)) {
+            Thread.startVirtualThread(() -> ask(proxy, held));
+          }
+        });
   }
 
   private void ask(Address proxy, Set<Long> owners) {

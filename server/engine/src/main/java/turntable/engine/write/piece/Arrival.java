@@ -43,13 +43,13 @@ final class Arrival {
   private boolean foretold;
 
   /** Does all that needs no lock. {@code atPartner} says which of its two writers this node is. */
-  Arrival(Job job, Request request, Workshop shop, boolean atPartner) {
+  Arrival(Job job, Request request, PieceContext context, boolean atPartner) {
     this(
         job,
         request,
-        shop.services(),
+        context.services(),
         atPartner,
-        shop.opening(((Request.RunPiece) request.work()).piece(), atPartner));
+        context.opening(((Request.RunPiece) request.work()).piece(), atPartner));
   }
 
   Arrival(

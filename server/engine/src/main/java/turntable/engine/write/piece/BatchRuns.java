@@ -13,8 +13,8 @@ import turntable.net.EagerThreads;
 
 /** Runs the pieces of one batch on this node, each on the rows that the one before left. */
 record BatchRuns(Services services, Loan loan, Serials serials) {
-  BatchRuns(Workshop shop, Loan loan) {
-    this(shop.services(), loan, new Serials(shop));
+  BatchRuns(PieceContext context, Loan loan) {
+    this(context.services(), loan, new Serials(context));
   }
 
   /** Throws away all runs so far. The locks and the drawn values stay. */

@@ -16,8 +16,7 @@ import turntable.net.Address;
 import turntable.net.EagerThreads;
 
 /**
- * Runs the pieces of some tables, one batch at a time. Its monitor guards its fields and its
- * vigils.
+ * Runs the pieces of some tables, one batch at a time. Its monitor guards its fields and its waits.
  */
 final class Lane {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
@@ -28,20 +27,20 @@ final class Lane {
   /** A batch waits for its partner, so pieces that need different tables there do not share one. */
   record Key(long tableHere, long tableAtPartner) {}
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final Consumer<Lane> onIdle;
   private final Deque<Arrival> queue = new ArrayDeque<>();
-  private final Map<List<Need>, Vigil> vigils = new HashMap<>(0);
+  private final Map<List<Need>, SharedWait> waits = new HashMap<>(0);
 
-  /** The locks that vigils have got since the last batch began. */
+  /** The locks that waits have got since the last batch began. */
   private final Deque<Loan> granted = new ArrayDeque<>(0);
 
   private boolean running;
   private boolean closed;
   private volatile boolean waitsForStorage;
 
-  Lane(Workshop shop, Consumer<Lane> onIdle) {
-    this.shop = shop;
+  Lane(PieceContext context, Consumer<Lane> onIdle) {
+    this.context = context;
     this.onIdle = onIdle;
   }
 
@@ -82,7 +81,7 @@ final class Lane {
         granted.clear();
         if (queue.isEmpty() && loans.isEmpty()) {
           running = false;
-          closed = vigils.isEmpty();
+          closed = waits.isEmpty();
           if (closed) {
             onIdle.accept(this);
           }
@@ -92,10 +91,11 @@ final class Lane {
             loans.isEmpty()
                 ? queue.getFirst().piece().partner()
                 : loans.getFirst().partner().address();
-        queue.removeIf(piece ->
-            batch.size() < MAX_BATCH
-                && Objects.equals(piece.piece().partner(), partner)
-                && batch.add(piece));
+        queue.removeIf(
+            piece ->
+                batch.size() < MAX_BATCH
+                    && Objects.equals(piece.piece().partner(), partner)
+                    && batch.add(piece));
       }
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
@@ -103,18 +103,19 @@ final class Lane {
         if (partner == null
             && loans.isEmpty()
             && !waitsForStorage
-            && batch.size() > Conveyor.SLICE) {
-          Conveyor conveyor = new Conveyor(shop);
-          conveyor.play(batch, this::setAside);
-          waitsForStorage = conveyor.waitedForStorage();
+            && batch.size() > SlicedBatch.SLICE) {
+          SlicedBatch sliced = new SlicedBatch(context);
+          sliced.play(batch, this::setAside);
+          waitsForStorage = sliced.waitedForStorage();
           if (batch.isEmpty()) {
             continue;
           }
         }
-        Round round =
-            new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch);
-        round.play().forEach(this::setAside);
-        waitsForStorage = round.waitedForStorage();
+        WholeBatch whole =
+            new WholeBatch(
+                context, loans.isEmpty() ? new Loan(context, partner) : loans.getFirst(), batch);
+        whole.play().forEach(this::setAside);
+        waitsForStorage = whole.waitedForStorage();
       } catch (RuntimeException | Error failure) {
         LOG.warn("A batch of pieces failed", failure);
         // The lane must go on. Each proxy finds out from the catalog whether its piece committed.
@@ -130,24 +131,24 @@ final class Lane {
       piece.sendBack(Reply.Why.WOULD_WAIT);
       return;
     }
-    Vigil vigil = vigils.get(path);
-    if (vigil == null || !vigil.join(piece)) {
-      Vigil fresh = new Vigil(shop, path, piece);
-      vigils.put(path, fresh);
+    SharedWait wait = waits.get(path);
+    if (wait == null || !wait.join(piece)) {
+      SharedWait fresh = new SharedWait(context, path, piece);
+      waits.put(path, fresh);
       Thread.startVirtualThread(() -> keep(fresh));
     }
   }
 
-  private void keep(Vigil vigil) {
-    Loan loan = vigil.awaitLocks();
-    if (loan != null && vigil.isBetterWithoutLocks()) {
+  private void keep(SharedWait wait) {
+    Loan loan = wait.awaitLocks();
+    if (loan != null && wait.isBetterWithoutLocks()) {
       loan.end();
       loan = null;
     }
     List<Arrival> members;
     synchronized (this) {
-      vigils.remove(vigil.path(), vigil);
-      members = vigil.dismiss();
+      waits.remove(wait.path(), wait);
+      members = wait.dismiss();
       members.reversed().forEach(queue::addFirst);
       if (loan != null && !members.isEmpty()) {
         granted.add(loan);

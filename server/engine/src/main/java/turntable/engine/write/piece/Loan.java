@@ -32,28 +32,28 @@ final class Loan {
   /** It leaves room for the time that is excused. */
   private static final long ENDLESS_NANOS = Long.MAX_VALUE / 2;
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final OpenTransaction owner;
   private final Partner partner;
   private final Map<TableWriter, BorrowedTable> tables = new ConcurrentHashMap<>(4);
 
   private Reach reach = Reach.ALL;
 
-  Loan(Workshop shop, @Nullable Address partner) {
-    this(shop, shop.services().ids().next(), partner);
+  Loan(PieceContext context, @Nullable Address partner) {
+    this(context, context.services().ids().next(), partner);
   }
 
   /** A batch has the same id on both its writers, so that a deadlock through it can be found. */
-  Loan(Workshop shop, long id, @Nullable Address partner) {
-    this.shop = shop;
-    this.partner = new Partner(shop.services().transport(), partner, id);
-    shop.borrowers().add(id);
-    this.owner = shop.transactions().of(id, shop.self());
+  Loan(PieceContext context, long id, @Nullable Address partner) {
+    this.context = context;
+    this.partner = new Partner(context.services().transport(), partner, id);
+    context.borrowers().add(id);
+    this.owner = context.transactions().of(id, context.self());
   }
 
   /** For a run that is thrown away. */
-  static Loan ofNoLocks(Workshop shop) {
-    Loan loan = new Loan(shop, null);
+  static Loan ofNoLocks(PieceContext context) {
+    Loan loan = new Loan(context, null);
     loan.reach = Reach.PRETENDED;
     return loan;
   }
@@ -80,7 +80,7 @@ final class Loan {
    * own.
    */
   Job standIn(Request piece, Terms terms) {
-    return new Job(new Request(id(), id(), shop.self(), piece.work(), terms, ENDLESS_NANOS));
+    return new Job(new Request(id(), id(), context.self(), piece.work(), terms, ENDLESS_NANOS));
   }
 
   /** Stands in the lock's queue, as a client's transaction would. */
@@ -111,8 +111,8 @@ final class Loan {
 
   /** It does not block. */
   void end() {
-    shop.transactions().endLoneWithoutBlocking(owner);
-    shop.borrowers().remove(id());
+    context.transactions().endLoneWithoutBlocking(owner);
+    context.borrowers().remove(id());
   }
 
   /** Ends it on both writers, if no batch has used it. It does not block either. */
@@ -128,7 +128,7 @@ final class Loan {
 
   /** Ends it as a proxy ends a transaction. */
   void finish(long position, Map<Long, EngineProtocol.Made> made) {
-    shop.transactions().finish(new EngineProtocol.Finish(id(), position, made));
-    shop.borrowers().remove(id());
+    context.transactions().finish(new EngineProtocol.Finish(id(), position, made));
+    context.borrowers().remove(id());
   }
 }

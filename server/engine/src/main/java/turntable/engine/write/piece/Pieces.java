@@ -17,35 +17,35 @@ import turntable.net.Address;
 
 /** Takes in the pieces that are sent to this node. */
 public final class Pieces {
-  private final Workshop shop;
-  private final Assistant assistant;
-  private final Understudy understudy;
+  private final PieceContext context;
+  private final GuestBatches guests;
+  private final WarmUp warmUp;
 
   /** A lane is here only while it has work. */
   private final Map<Lane.Key, Lane> lanes = new ConcurrentHashMap<>();
 
   public Pieces(Services services, Transactions transactions, Waits waits, Address self) {
-    this.shop = new Workshop(services, transactions, waits, self);
-    this.assistant = new Assistant(shop);
-    this.understudy = new Understudy(new Workshop(services, transactions, waits, self));
+    this.context = new PieceContext(services, transactions, waits, self);
+    this.guests = new GuestBatches(context);
+    this.warmUp = new WarmUp(new PieceContext(services, transactions, waits, self));
   }
 
-  public Assistant assistant() {
-    return assistant;
+  public GuestBatches guests() {
+    return guests;
   }
 
-  /** See {@link Understudy}. */
+  /** See {@link WarmUp}. */
   public boolean rehearse(Request request) {
-    return understudy.rehearse(request);
+    return warmUp.rehearse(request);
   }
 
   /** It blocks until the tables' writers are open. */
   public CompletableFuture<Reply> run(Job job, Request request) {
-    if (shop.services().tables().filesOnly()) {
+    if (context.services().tables().filesOnly()) {
       throw AgainException.stepByStep();
     }
-    understudy.noteRealRun();
-    Arrival piece = new Arrival(job, request, shop, false);
+    warmUp.noteRealRun();
+    Arrival piece = new Arrival(job, request, context, false);
     Lane.Key key = new Lane.Key(piece.lowestTarget(), piece.lowestAtPartner());
     Lane lane = lanes.get(key);
     if (lane != null ? lane.waitsForStorage() : piece.mayFetchUnderLock()) {
@@ -53,7 +53,7 @@ public final class Pieces {
     }
     piece.forEachPlaces(Places::awaitEarlierThan);
     do {
-      lane = lanes.computeIfAbsent(key, _ -> new Lane(shop, idle -> lanes.remove(key, idle)));
+      lane = lanes.computeIfAbsent(key, _ -> new Lane(context, idle -> lanes.remove(key, idle)));
     } while (!lane.offer(piece));
     piece.forEachPlaces(Places::takeAll);
     return piece.reply();
@@ -61,9 +61,9 @@ public final class Pieces {
 
   /** A run without locks, on the piece's own thread, leaves its rows in the cache. */
   private void fetchRowsOf(Arrival piece) {
-    Loan loan = Loan.ofNoLocks(shop);
+    Loan loan = Loan.ofNoLocks(context);
     try {
-      var _ = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD);
+      var _ = new BatchRuns(context, loan).next(piece, Counterpart.UNHEARD);
     } finally {
       loan.end();
     }
@@ -71,7 +71,7 @@ public final class Pieces {
 
   /** A batch's locks may pass to another writer, which asks about them as it would ask a proxy. */
   public EngineProtocol.StillOpen stillOpen(long[] owners) {
-    long[] open = Arrays.stream(owners).filter(shop.borrowers()::contains).toArray();
+    long[] open = Arrays.stream(owners).filter(context.borrowers()::contains).toArray();
     return new EngineProtocol.StillOpen(open, open, Map.of());
   }
 }

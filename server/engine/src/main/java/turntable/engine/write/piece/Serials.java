@@ -54,7 +54,7 @@ final class Serials {
     }
   }
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final Map<Long, Supply> supplies = new ConcurrentHashMap<>(2);
 
   private boolean guessesFar;
@@ -64,8 +64,8 @@ final class Serials {
   private boolean drawsAhead;
   private boolean hasAskedAgain;
 
-  Serials(Workshop shop) {
-    this.shop = shop;
+  Serials(PieceContext context) {
+    this.context = context;
   }
 
   SequenceRef.Drawn take(SequenceRef sequence, int count, KnownSequences.Lead lead) {
@@ -81,14 +81,14 @@ final class Serials {
 
   private Supply open(SequenceRef sequence, KnownSequences.Lead lead) {
     Supply supply = new Supply(sequence, lead);
-    supply.known = shop.sequences().find(sequence.id(), lead);
+    supply.known = context.sequences().find(sequence.id(), lead);
     if (supply.known == null) {
-      takeIn(supply, Transport.await(shop.sequences().ask(sequence, lead)));
+      takeIn(supply, Transport.await(context.sequences().ask(sequence, lead)));
     } else {
       supply.state = supply.known.state();
       supply.alterations = supply.known.alterations();
     }
-    mayLeaveToCommits &= !shop.sequences().isShared(sequence.id());
+    mayLeaveToCommits &= !context.sequences().isShared(sequence.id());
     return supply;
   }
 
@@ -102,7 +102,7 @@ final class Serials {
     }
     SequenceState state = supply.state;
     if (state == null || state.available((long) skipped + count) < (long) skipped + count) {
-      shop.sequences().forget(supply.sequence.id());
+      context.sequences().forget(supply.sequence.id());
       throw new AgainException(Reply.Why.WOULD_WAIT);
     }
     SequenceState after = state.after((long) skipped + count);
@@ -135,15 +135,16 @@ final class Serials {
   boolean isGuess(Object value) {
     return value instanceof Long number
         && supplies.values().stream()
-            .anyMatch(supply -> {
-              SequenceState state = supply.state;
-              if (state == null || supply.used <= supply.drawnCount) {
-                return false;
-              }
-              long first = state.after(1).last();
-              long last = state.after(supply.used - supply.drawnCount).last();
-              return number >= Math.min(first, last) && number <= Math.max(first, last);
-            });
+            .anyMatch(
+                supply -> {
+                  SequenceState state = supply.state;
+                  if (state == null || supply.used <= supply.drawnCount) {
+                    return false;
+                  }
+                  long first = state.after(1).last();
+                  long last = state.after(supply.used - supply.drawnCount).last();
+                  return number >= Math.min(first, last) && number <= Math.max(first, last);
+                });
   }
 
   boolean uses(long sequenceId) {
@@ -162,10 +163,10 @@ final class Serials {
     if (hasAskedAgain
         || drawsAhead
         || !hasGuessed()
-        || supplies.keySet().stream().anyMatch(shop.sequences()::isShared)) {
+        || supplies.keySet().stream().anyMatch(context.sequences()::isShared)) {
       return false;
     }
-    supplies.keySet().forEach(shop.sequences()::forget);
+    supplies.keySet().forEach(context.sequences()::forget);
     supplies.clear();
     hasAskedAgain = true;
     mayLeaveToCommits = true;
@@ -190,15 +191,16 @@ final class Serials {
   /** The guessed values of the last piece. */
   List<EntryChange.Draw> sinceMark() {
     List<EntryChange.Draw> draws = new ArrayList<>(supplies.size());
-    supplies.forEach((id, supply) -> {
-      if (mayLeaveToCommits && supply.used > supply.usedAtMark) {
-        draws.add(
-            new EntryChange.Draw(
-                id,
-                requireNonNull(supply.state).after(supply.usedAtMark),
-                supply.used - supply.usedAtMark));
-      }
-    });
+    supplies.forEach(
+        (id, supply) -> {
+          if (mayLeaveToCommits && supply.used > supply.usedAtMark) {
+            draws.add(
+                new EntryChange.Draw(
+                    id,
+                    requireNonNull(supply.state).after(supply.usedAtMark),
+                    supply.used - supply.usedAtMark));
+          }
+        });
     return draws;
   }
 
@@ -210,7 +212,8 @@ final class Serials {
     for (Supply supply : supplies.values()) {
       if (mayLeaveToCommits && supply.used > supply.reserved) {
         supply.known =
-            shop.sequences()
+            context
+                .sequences()
                 .advance(
                     supply.sequence.id(),
                     requireNonNull(supply.known),
@@ -230,9 +233,9 @@ final class Serials {
   /** For a commit that has not applied, or may not have. Any thread may call it. */
   void noteLost(Outcome outcome) {
     for (long id : supplies.keySet()) {
-      shop.sequences().forget(id);
+      context.sequences().forget(id);
       if (outcome instanceof Outcome.Rejected(var _, long blamed) && blamed == id) {
-        shop.sequences().noteShared(id);
+        context.sequences().noteShared(id);
       }
     }
   }
@@ -242,11 +245,13 @@ final class Serials {
     Supply supply = requireNonNull(supplies.get(guess.sequenceId()));
     var _ =
         ask(supply, 0, premises)
-            .thenAccept(reply -> {
-              if (reply instanceof SequenceReply.Done done && !done.state().equals(guess.from())) {
-                shop.sequences().noteShared(guess.sequenceId());
-              }
-            });
+            .thenAccept(
+                reply -> {
+                  if (reply instanceof SequenceReply.Done done
+                      && !done.state().equals(guess.from())) {
+                    context.sequences().noteShared(guess.sequenceId());
+                  }
+                });
   }
 
   /** Leaves the last piece's values to the next. */
@@ -287,7 +292,7 @@ final class Serials {
         SequenceState guessed = requireNonNull(supply.state).after(supply.used - supply.drawnCount);
         takeIn(supply, Transport.await(each.getValue()));
         if (!guessed.equals(supply.state)) {
-          shop.sequences().noteShared(supply.sequence.id());
+          context.sequences().noteShared(supply.sequence.id());
         }
         right &= guessed.equals(supply.state) && supply.used == supply.drawnCount;
       }
@@ -297,7 +302,7 @@ final class Serials {
 
   private CompletableFuture<SequenceReply> ask(
       Supply supply, int count, List<EntryChange> premises) {
-    return shop.sequences().draw(supply.sequence, count, premises);
+    return context.sequences().draw(supply.sequence, count, premises);
   }
 
   private void takeIn(Supply supply, SequenceReply reply) {
@@ -313,7 +318,7 @@ final class Serials {
       supply.drawn.add(endingAt(done.state(), done.drawn()));
       supply.drawnCount += done.drawn();
       supply.known = new KnownSequences.Standing(done.state(), done.alterations(), supply.lead);
-      shop.sequences().put(supply.sequence.id(), supply.known);
+      context.sequences().put(supply.sequence.id(), supply.known);
     }
   }
 

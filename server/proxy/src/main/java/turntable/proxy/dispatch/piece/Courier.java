@@ -39,24 +39,25 @@ public final class Courier {
       new ConcurrentHashMap<>();
 
   private final Companions companions;
-  private final Understudies understudies;
+  private final WarmUpCopies warmUp;
   private final Leaders leaders = new Leaders();
 
   public Courier(Links links) {
     this.links = links;
-    this.understudies = new Understudies(links);
+    this.warmUp = new WarmUpCopies(links);
     this.companions = new Companions(links.catalog()::askForOneWriter);
     links.transport().serve(Piece.FORETELL, this::takeIn);
   }
 
   private CompletableFuture<Method.Nothing> takeIn(Piece.Foretold told) {
     told.answers()
-        .forEach((request, answers) -> {
-          AtomicReference<Reply.@Nullable Ran> place = foretold.get(request);
-          if (place != null) {
-            place.set(answers);
-          }
-        });
+        .forEach(
+            (request, answers) -> {
+              AtomicReference<Reply.@Nullable Ran> place = foretold.get(request);
+              if (place != null) {
+                place.set(answers);
+              }
+            });
     return CompletableFuture.completedFuture(Method.NOTHING);
   }
 
@@ -97,9 +98,7 @@ public final class Courier {
     }
     int nodes = new HashSet<>(writers.values()).size();
     long lead = nodes == 1 ? written[0] : leaders.among(written);
-    return nodes > 2
-        ? null
-        : new Delivery(links, understudies, foretold, writers, lead, targets, point);
+    return nodes > 2 ? null : new Delivery(links, warmUp, foretold, writers, lead, targets, point);
   }
 
   public boolean isWorthTrying(long shape) {

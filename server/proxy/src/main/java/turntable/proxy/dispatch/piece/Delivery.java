@@ -52,7 +52,7 @@ public final class Delivery {
   private record Sent(Statement statement, Invocation invocation) {}
 
   private final Links links;
-  private final Understudies understudies;
+  private final WarmUpCopies warmUp;
   private final List<Sent> sent = new ArrayList<>();
   private final Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold;
   private final Map<Long, Member> writers;
@@ -64,14 +64,14 @@ public final class Delivery {
 
   Delivery(
       Links links,
-      Understudies understudies,
+      WarmUpCopies warmUp,
       Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold,
       Map<Long, Member> writers,
       long lead,
       List<Request.Target> targets,
       @Nullable ReadPoint confirmed) {
     this.links = links;
-    this.understudies = understudies;
+    this.warmUp = warmUp;
     this.foretold = foretold;
     this.writers = writers;
     this.leader = requireNonNull(writers.get(lead));
@@ -118,12 +118,13 @@ public final class Delivery {
     return Arrays.equals(
             tableIds, targets.stream().mapToLong(target -> target.head().id()).toArray())
         && targets.stream()
-            .allMatch(target -> {
-              Item table = entries.byId(target.head().id());
-              return table != null
-                  && target.head().definedAt() <= table.entry().definedAt()
-                  && table.entry().definedAt() <= target.position();
-            });
+            .allMatch(
+                target -> {
+                  Item table = entries.byId(target.head().id());
+                  return table != null
+                      && target.head().definedAt() <= table.entry().definedAt()
+                      && table.entry().definedAt() <= target.position();
+                });
   }
 
   private long position() {
@@ -175,7 +176,7 @@ public final class Delivery {
       }
       notesOfTexts.forEach(Runnable::run);
       if (partner == null) {
-        understudies.offer(targets.getFirst().head(), node -> copyFor(node, request, entries));
+        warmUp.offer(targets.getFirst().head(), node -> copyFor(node, request, entries));
       }
       return switch (reply) {
         case Reply.Ran ran -> new Answered(ran, false);
@@ -199,8 +200,7 @@ public final class Delivery {
     Map<Long, Member> there = new HashMap<>(writers);
     there.replaceAll((_, _) -> node);
     Delivery other =
-        new Delivery(
-            links, understudies, foretold, there, targets.getFirst().head().id(), targets, null);
+        new Delivery(links, warmUp, foretold, there, targets.getFirst().head().id(), targets, null);
     List<Piece.Step> steps = new ArrayList<>();
     for (Sent each : sent) {
       Call call = other.callOf(each.statement(), each.invocation(), false);

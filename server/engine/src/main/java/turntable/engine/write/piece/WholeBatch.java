@@ -11,7 +11,7 @@ import turntable.engineapi.Reply;
 import turntable.net.EagerThreads;
 
 /** Takes one batch of pieces from its first run until its commits are on their way. */
-final class Round {
+final class WholeBatch {
   /**
    * A row, an error or a drawn value that crosses between two writers takes a turn. A random value
    * that does would take turns for ever.
@@ -24,7 +24,7 @@ final class Round {
   /** Many times the work of a piece whose rows are in memory. */
   static final long STORAGE_NANOS = 1_000_000;
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final Services services;
   private final BatchRuns batch;
   private final Partner partner;
@@ -36,10 +36,10 @@ final class Round {
   private long waitedNanos;
 
   /** The pieces must have the loan's partner. */
-  Round(Workshop shop, Loan loan, List<Arrival> pieces) {
-    this.shop = shop;
-    this.services = shop.services();
-    this.batch = new BatchRuns(shop, loan);
+  WholeBatch(PieceContext context, Loan loan, List<Arrival> pieces) {
+    this.context = context;
+    this.services = context.services();
+    this.batch = new BatchRuns(context, loan);
     this.partner = loan.partner();
     this.pieces = pieces;
   }
@@ -81,9 +81,9 @@ final class Round {
    * the busier ones, are then not held during any trip.
    */
   private void askPartnerFirst() {
-    Loan none = Loan.ofNoLocks(shop);
+    Loan none = Loan.ofNoLocks(context);
     try {
-      runTimed(new BatchRuns(shop, none));
+      runTimed(new BatchRuns(context, none));
     } finally {
       none.end();
     }

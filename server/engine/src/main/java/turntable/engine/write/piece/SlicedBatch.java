@@ -14,9 +14,9 @@ import turntable.net.EagerThreads;
 /**
  * Takes a long batch of one writer in slices. While the lane runs a slice, other threads give the
  * proxies the answers of the earlier ones, and send their commits in order. It stops at whatever
- * would need a second run, and leaves that to a {@link Round}.
+ * would need a second run, and leaves that to a {@link WholeBatch}.
  */
-final class Conveyor {
+final class SlicedBatch {
   /** Enough work to be worth a change of threads. */
   static final int SLICE = 8;
 
@@ -28,9 +28,9 @@ final class Conveyor {
 
   private boolean waitedForStorage;
 
-  Conveyor(Workshop shop) {
-    this.batch = new BatchRuns(shop, new Loan(shop, null));
-    this.commits = new Commits(shop.services(), batch.loan(), batch.serials());
+  SlicedBatch(PieceContext context) {
+    this.batch = new BatchRuns(context, new Loan(context, null));
+    this.commits = new Commits(context.services(), batch.loan(), batch.serials());
   }
 
   /** Removes the pieces that it has dealt with from the start of the list. */
@@ -42,7 +42,7 @@ final class Conveyor {
         long start = System.nanoTime() - work.getAsLong();
         List<PieceRun> runs = run(slice);
         waitedForStorage =
-            System.nanoTime() - work.getAsLong() - start > Round.STORAGE_NANOS * slice.size();
+            System.nanoTime() - work.getAsLong() - start > WholeBatch.STORAGE_NANOS * slice.size();
         if (runs == null) {
           return;
         }

@@ -19,16 +19,16 @@ import turntable.net.Address;
  *
  * @param borrowers the ids under which locks are borrowed now
  */
-record Workshop(
+record PieceContext(
     Services services,
     Transactions transactions,
     Waits waits,
     Address self,
     Set<Long> borrowers,
     KnownSequences sequences,
-    Cache<TableWriter, Assistance.GuestChain> guestChains) {
+    Cache<TableWriter, GuestBatch.GuestChain> guestChains) {
 
-  Workshop(Services services, Transactions transactions, Waits waits, Address self) {
+  PieceContext(Services services, Transactions transactions, Waits waits, Address self) {
     this(
         services,
         transactions,
@@ -73,9 +73,9 @@ record Workshop(
     }
   }
 
-  Assistance.GuestChain takeGuestChain(TableWriter writer) {
+  GuestBatch.GuestChain takeGuestChain(TableWriter writer) {
     return Objects.requireNonNullElseGet(
         guestChains.asMap().remove(writer),
-        () -> new Assistance.GuestChain(services.ids().next(), 0));
+        () -> new GuestBatch.GuestChain(services.ids().next(), 0));
   }
 }

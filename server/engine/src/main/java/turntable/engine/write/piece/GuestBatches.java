@@ -11,15 +11,15 @@ import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 
 /** Serves the leaders of batches that have some of their tables on this node. Its calls block. */
-public final class Assistant {
+public final class GuestBatches {
   /** A batch, how many messages about it are being served, and when the last one was. */
-  private record Open(Assistance work, int busy, Deadline silentAfter) {}
+  private record Open(GuestBatch work, int busy, Deadline silentAfter) {}
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final Map<Long, Open> batches = new ConcurrentHashMap<>();
 
-  Assistant(Workshop shop) {
-    this.shop = shop;
+  GuestBatches(PieceContext context) {
+    this.context = context;
   }
 
   public Partnership.Accounts run(Partnership.Turn turn) {
@@ -53,20 +53,22 @@ public final class Assistant {
 
   /** Frees the locks of the batches whose leaders have fallen silent. It does not block. */
   public void sweep() {
-    batches.forEach((id, open) -> {
-      if (open.busy() == 0 && open.silentAfter().passed() && batches.remove(id, open)) {
-        Thread.startVirtualThread(() -> open.work().end(new Partnership.End(id, List.of(), true)));
-      }
-    });
+    batches.forEach(
+        (id, open) -> {
+          if (open.busy() == 0 && open.silentAfter().passed() && batches.remove(id, open)) {
+            Thread.startVirtualThread(
+                () -> open.work().end(new Partnership.End(id, List.of(), true)));
+          }
+        });
   }
 
-  private Assistance open(long id) {
+  private GuestBatch open(long id) {
     return batches
         .compute(
             id,
             (_, open) ->
                 open == null
-                    ? heard(new Assistance(shop, id), 1)
+                    ? heard(new GuestBatch(context, id), 1)
                     : heard(open.work(), open.busy() + 1))
         .work();
   }
@@ -75,7 +77,7 @@ public final class Assistant {
     batches.computeIfPresent(id, (_, open) -> heard(open.work(), Math.max(0, open.busy() - 1)));
   }
 
-  private static Open heard(Assistance work, int busy) {
+  private static Open heard(GuestBatch work, int busy) {
     return new Open(work, busy, Deadline.after(TimeLimits.SILENCE));
   }
 }

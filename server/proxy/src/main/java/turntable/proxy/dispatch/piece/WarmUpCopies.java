@@ -21,7 +21,7 @@ import turntable.proxy.dispatch.fleet.Links;
 /**
  * Sends copies of a busy table's pieces to its writer on the other engine, until that one is warm.
  */
-final class Understudies {
+final class WarmUpCopies {
   /** A table is busy once it has had this many pieces within the window. */
   private static final int BUSY = 500;
 
@@ -40,7 +40,7 @@ final class Understudies {
           .executor(Runnable::run)
           .build();
 
-  Understudies(Links links) {
+  WarmUpCopies(Links links) {
     this.links = links;
   }
 
@@ -48,17 +48,18 @@ final class Understudies {
   void offer(TableHead table, Function<Member, @Nullable Request> copy) {
     AtomicInteger count = counts.get(table.id(), _ -> new AtomicInteger());
     if (count.incrementAndGet() > BUSY && places.tryAcquire()) {
-      Thread.startVirtualThread(() -> {
-        try {
-          if (!send(table, copy)) {
-            count.set(Integer.MIN_VALUE);
-          }
-        } catch (RpcException _) {
-          count.set(0);
-        } finally {
-          places.release();
-        }
-      });
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              if (!send(table, copy)) {
+                count.set(Integer.MIN_VALUE);
+              }
+            } catch (RpcException _) {
+              count.set(0);
+            } finally {
+              places.release();
+            }
+          });
     }
   }
 

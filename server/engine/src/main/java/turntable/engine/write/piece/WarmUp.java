@@ -26,23 +26,23 @@ import turntable.sql.SqlException;
  * thread all of a ledger's payments at once, and code that is not compiled yet would fall seconds
  * behind. Its writers are its own, and take over no locks.
  */
-final class Understudy {
-  private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
   /** By then the compiler has optimised a piece's path. */
   private static final long ENOUGH_RUNS = 20_000;
 
   private static final Duration SNAPSHOT_LIFE = Duration.ofMillis(250);
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final LongAdder runs = new LongAdder();
 
   // Guarded by the monitor.
   private final Map<Long, TableWriter> writers = new HashMap<>();
   private Deadline outdated = Deadline.after(Duration.ZERO);
 
-  Understudy(Workshop shop) {
-    this.shop = shop;
+  WarmUp(PieceContext context) {
+    this.context = context;
   }
 
   void noteRealRun() {
@@ -65,10 +65,10 @@ final class Understudy {
 
   private void run(Request request) {
     Job job = new Job(request);
-    Loan loan = new Loan(shop, null);
+    Loan loan = new Loan(context, null);
     try {
-      Arrival piece = new Arrival(job, request, shop.services(), false, this::writerOf);
-      PieceRun run = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD);
+      Arrival piece = new Arrival(job, request, context.services(), false, this::writerOf);
+      PieceRun run = new BatchRuns(context, loan).next(piece, Counterpart.UNHEARD);
       if (run.hasAnswers()) {
         var _ = run.answers();
         run.tables().forEach(PieceTable::keepUnwrittenLocks);
@@ -91,7 +91,7 @@ final class Understudy {
   }
 
   private TableWriter open(Piece.Table table) {
-    Services services = shop.services();
+    Services services = context.services();
     ReadPoint point =
         Transport.await(
             services.catalog().readPoint(new long[] {table.id()}, Services.catalogDeadline()));

@@ -25,7 +25,7 @@ import turntable.sql.memory.Futures;
  * The pieces that wait for the same locks. They hold nothing, and share one place in each lock's
  * queue, so they all run in one batch when their turn comes. Its monitor guards the members.
  */
-final class Vigil {
+final class SharedWait {
   /** With so many round trips, longer than the few transactions that are under way hold a row. */
   private static final Duration BRIEF = Duration.ofMillis(50);
 
@@ -47,7 +47,7 @@ final class Vigil {
 
   private static final int WAITS_WITHOUT_KEEPING = 2;
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final List<Need> path;
   private final Arrival first;
   private final boolean senior;
@@ -70,8 +70,8 @@ final class Vigil {
 
   private volatile Waiting.Cause cause = () -> new Waiting.Blockers(List.of(), List.of());
 
-  Vigil(Workshop shop, List<Need> path, Arrival first) {
-    this.shop = shop;
+  SharedWait(PieceContext context, List<Need> path, Arrival first) {
+    this.context = context;
     this.path = path;
     this.first = first;
     this.awaited = path.getFirst();
@@ -125,7 +125,7 @@ final class Vigil {
 
   /** It keeps the earlier locks only while the queue for the next one moves. */
   private Loan awaitAll(List<Need> needs) {
-    Loan loan = new Loan(shop, first.piece().partner());
+    Loan loan = new Loan(context, first.piece().partner());
     try {
       Job job = standInFor(loan);
       boolean holdsOthers = false;
@@ -138,7 +138,8 @@ final class Vigil {
         switch (need) {
           case Need.AtPartner there ->
               loan.partner().await(there, first, holdsOthers, seniorityNanos(need));
-          case Need.Here here -> await(here, loan, shop.waits().unlisted(job, holdsOthers, waited));
+          case Need.Here here ->
+              await(here, loan, context.waits().unlisted(job, holdsOthers, waited));
         }
         holdsOthers = true;
       }
@@ -209,7 +210,7 @@ final class Vigil {
     long began = System.nanoTime();
     boolean timed = piece.job().terms().lockTimeoutMillis() != 0;
     long brief =
-        BRIEF.toNanos() + (timed ? 0 : BRIEF_TRIPS) * shop.services().catalog().roundTripNanos();
+        BRIEF.toNanos() + (timed ? 0 : BRIEF_TRIPS) * context.services().catalog().roundTripNanos();
     if (Futures.awaitFor(dismissed, Math.min(brief, LONGEST_BRIEF.toNanos()))) {
       return;
     }
@@ -220,7 +221,7 @@ final class Vigil {
         }
         throw new AgainException(Reply.Why.WOULD_WAIT);
       }
-      shop.waits().of(piece.job(), awaited.tableId()).until(dismissed, () -> cause.blockers());
+      context.waits().of(piece.job(), awaited.tableId()).until(dismissed, () -> cause.blockers());
     } catch (RuntimeException reason) {
       if (leave(piece)) {
         piece.reply().completeExceptionally(reason);
@@ -230,7 +231,7 @@ final class Vigil {
 
   /** A busy row's own queue is short if the crowd is still waiting for the rows before it. */
   private boolean isCrowded() {
-    if (shop.waits().isCongested(awaited.tableId())) {
+    if (context.waits().isCongested(awaited.tableId())) {
       return true;
     }
     int others =

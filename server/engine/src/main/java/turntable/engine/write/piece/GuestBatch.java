@@ -35,11 +35,11 @@ import turntable.net.Deadline;
  * links of this node's chains. They have a chain of their own in each table, and their locks stay
  * until the leader has told the outcomes. The monitor guards the fields.
  */
-final class Assistance {
+final class GuestBatch {
   /** A chain that is passed from one batch to the next, as the catalog remembers only a few. */
   record GuestChain(long id, long nextLink) {}
 
-  private final Workshop shop;
+  private final PieceContext context;
   private final BatchRuns batch;
   private final Map<Long, Arrival> pieces = new HashMap<>();
   private final SequencedMap<Long, PieceRun> runs = new LinkedHashMap<>();
@@ -51,15 +51,15 @@ final class Assistance {
   private final Map<TableWriter, GuestChain> chains = new HashMap<>();
   private boolean over;
 
-  Assistance(Workshop shop, long id) {
-    this.shop = shop;
-    this.batch = new BatchRuns(shop, new Loan(shop, id, null));
+  GuestBatch(PieceContext context, long id) {
+    this.context = context;
+    this.batch = new BatchRuns(context, new Loan(context, id, null));
   }
 
   /** It takes no monitor, so that the batch's end can interrupt it. */
   void await(Partnership.Await wish) {
     Piece piece = ((Request.RunPiece) wish.waiter().work()).piece();
-    TableWriter writer = shop.writerOf(piece.table(wish.lock().tableId()));
+    TableWriter writer = context.writerOf(piece.table(wish.lock().tableId()));
     Job job =
         batch
             .loan()
@@ -69,7 +69,7 @@ final class Assistance {
     Request waiter = wish.waiter();
     Deadline patience = Deadline.after(Duration.ofNanos(waiter.patienceNanos()));
     Waiting waiting =
-        shop.waits().unlisted(job, wish.holdsOthers(), PieceWaiting.spentNanos(waiter));
+        context.waits().unlisted(job, wish.holdsOthers(), PieceWaiting.spentNanos(waiter));
     Loan loan = batch.loan();
     loan.holderIn(writer).waitFor(List.of(), System.nanoTime() - wish.seniorityNanos());
     loan.await(
@@ -112,7 +112,7 @@ final class Assistance {
   private Arrival arrivalOf(Partnership.Entry entry) {
     Request request = entry.request();
     if (request != null) {
-      Arrival arrived = new Arrival(new Job(request), request, shop, true);
+      Arrival arrived = new Arrival(new Job(request), request, context, true);
       arrived.forEachPlaces(Places::takeAll);
       pieces.put(entry.id(), arrived);
     }
@@ -129,7 +129,7 @@ final class Assistance {
     List<PieceRun> answered = runs.values().stream().filter(PieceRun::hasAnswers).toList();
     answered.forEach(run -> run.tables().forEach(PieceTable::keepAllLocks));
     batch.prepareToCommit(answered);
-    batch.loan().tables().forEach(table -> table.keepReads(shop.services().ids()::next));
+    batch.loan().tables().forEach(table -> table.keepReads(context.services().ids()::next));
     batch.loan().tables().forEach(BorrowedTable::awaitCommitted);
   }
 
@@ -140,7 +140,7 @@ final class Assistance {
       GuestChain chain =
           chains.computeIfAbsent(
               table.writer(),
-              writer -> chainsAtStart.computeIfAbsent(writer, shop::takeGuestChain));
+              writer -> chainsAtStart.computeIfAbsent(writer, context::takeGuestChain));
       chains.put(table.writer(), new GuestChain(chain.id(), chain.nextLink() + 1));
       parts.add(table.guestPart(chain.id(), chain.nextLink()));
     }
@@ -164,8 +164,9 @@ final class Assistance {
     try {
       settleDraws(end.commits());
       takeIn(end.commits())
-          .forEach((writer, version) ->
-              newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
+          .forEach(
+              (writer, version) ->
+                  newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
       if (!end.inDoubt()) {
         position = end.commits().isEmpty() ? 0 : end.commits().getLast().position();
       }
@@ -216,7 +217,7 @@ final class Assistance {
     }
     newest.forEach((writer, version) -> writer.head().catchUp(version));
     if (sealed.isEmpty()) {
-      shop.guestChains().putAll(chains);
+      context.guestChains().putAll(chains);
     }
     return newest;
   }
