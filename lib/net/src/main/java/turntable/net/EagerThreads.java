@@ -52,11 +52,13 @@ public final class EagerThreads {
       Integer.getInteger(
           "jdk.virtualThreadScheduler.parallelism", Runtime.getRuntime().availableProcessors());
 
-  /** In order of arrival. The JDK's own pool takes a thread that gave way straight back. */
+  /** The JDK's own pool takes a thread that gave way straight back. */
   private static final Workers POOL = new Workers("work-", Math.max(2, OWN_PROCESSORS));
 
   /** Not at a low priority, since a long write ends by holding locks that short ones wait for. */
   private static final Workers LONG_WORK = new Workers("long-work-", Math.max(2, OWN_PROCESSORS));
+
+  private static final Share AHEAD_OF_ALL = new Share(Priority.HIGH, 0);
 
   private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
   private static final @Nullable Constructor<?> BUILDER = findBuilder();
@@ -93,8 +95,15 @@ public final class EagerThreads {
    */
   public static Thread unstarted(
       String name, Runnable work, @Nullable LongConsumer cpuNanos, boolean canWait) {
+    return unstarted(name, work, cpuNanos, canWait, Share.OF_NODE);
+  }
+
+  /** The same, with the share that its first turn has too. */
+  public static Thread unstarted(
+      String name, Runnable work, @Nullable LongConsumer cpuNanos, boolean canWait, Share share) {
     Scheduler scheduler = new Scheduler(Loop.current(), cpuNanos);
     scheduler.canWait = canWait;
+    scheduler.share = share;
     Runnable own = BUILDER == null && cpuNanos != null ? timed(work, cpuNanos) : work;
     Thread thread =
         builderOn(scheduler).name(name).unstarted(() -> ScopedValue.where(OWN, scheduler).run(own));
@@ -131,6 +140,13 @@ public final class EagerThreads {
   public static void setCanWait(boolean canWait) {
     if (OWN.isBound()) {
       OWN.get().canWait = canWait;
+    }
+  }
+
+  /** Says for whom this thread works, which decides the order of its turns. */
+  public static void setShare(Share share) {
+    if (OWN.isBound()) {
+      OWN.get().share = share;
     }
   }
 
@@ -326,6 +342,7 @@ public final class EagerThreads {
     private volatile long turnStart;
     private boolean urgent;
     private boolean canWait;
+    private Share share = Share.OF_NODE;
     private @Nullable Deadline lateFrom;
 
     private volatile @Nullable Thread thread;
@@ -372,9 +389,10 @@ public final class EagerThreads {
       }
       queued = true;
       wokenAt = System.nanoTime();
-      if (pool != POOL && (awaitsLock() || isMonitorsHeir())) {
+      if ((pool != POOL || share.priority() == Priority.LOW)
+          && (awaitsLock() || isMonitorsHeir())) {
         // No other waiter gets the lock until this one has run, be it a network thread.
-        POOL.execute(() -> run(null, POOL));
+        POOL.execute(AHEAD_OF_ALL, () -> run(null, POOL));
         return;
       }
       Loop waker = OWN.isBound() ? OWN.get().host : Loop.ofThisThread();
@@ -399,15 +417,15 @@ public final class EagerThreads {
     public void runInPool() {
       Workers chosen = pool;
       if (isLate() && chosen == POOL) {
-        chosen.executeLate(() -> run(null, chosen));
+        chosen.executeLate(share, () -> run(null, chosen));
       } else {
-        chosen.execute(() -> run(null, chosen));
+        chosen.execute(share, () -> run(null, chosen));
       }
     }
 
     @Override
     public boolean canWait() {
-      return canWait && !isLate();
+      return canWait && share.priority() != Priority.HIGH && !isLate();
     }
 
     private boolean isLate() {

@@ -1,5 +1,9 @@
 package turntable.net;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,8 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * A pool that runs turns in order of arrival. While its threads are all stuck in turns that do not
- * end, it grows. So work that never gives way slows the rest down, but cannot stop it.
+ * A pool that runs turns by priority, and shares its threads among the roles of one. While its
+ * threads are all stuck in turns that do not end, it grows. So work that never gives way slows the
+ * rest down, but cannot stop it.
  */
 final class Workers implements Executor {
   /** Far longer than work that gives way ever keeps a thread. */
@@ -21,6 +26,12 @@ final class Workers implements Executor {
 
   /** Bounds the memory of their stacks. */
   private static final int MAX_EXTRA_THREADS = 256;
+
+  /**
+   * After so many turns have passed it, a lower priority gets one. Its work may hold locks that the
+   * higher ones need.
+   */
+  private static final int MOST_PASSES = 15;
 
   private final int threads;
   private final ThreadPoolExecutor pool;
@@ -30,7 +41,16 @@ final class Workers implements Executor {
   /** Each runs its turn, or says that it has had it already. */
   private final Queue<BooleanSupplier> late = new ConcurrentLinkedQueue<>();
 
+  // Guarded by this. The executor has one task for each of these turns.
+  private final FairQueue<Runnable> turns = new FairQueue<>();
+  private final Map<Priority, Integer> passes = new EnumMap<>(Priority.class);
+
   Workers(String name, int threads) {
+    this(name, threads, Thread.NORM_PRIORITY);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only waits depend on it.
+  Workers(String name, int threads, int threadPriority) {
     this.threads = threads;
     this.pool =
         new ThreadPoolExecutor(
@@ -39,24 +59,57 @@ final class Workers implements Executor {
             1,
             TimeUnit.MINUTES,
             new LinkedTransferQueue<>(),
-            Thread.ofPlatform().daemon().name(name, 0).factory());
+            Thread.ofPlatform().daemon().priority(threadPriority).name(name, 0).factory());
     pool.allowCoreThreadTimeOut(true);
   }
 
   @Override
   public void execute(Runnable turn) {
-    pool.execute(() -> {
-      begun.incrementAndGet();
-      turn.run();
-      for (BooleanSupplier next = late.poll(); next != null && !next.getAsBoolean(); ) {
-        next = late.poll();
-      }
-    });
+    execute(Share.OF_NODE, turn);
+  }
+
+  void execute(Share share, Runnable turn) {
+    synchronized (this) {
+      turns.add(share, turn);
+    }
+    pool.execute(this::runNext);
     watchIfNeeded();
   }
 
-  /** Such turns also get every other place, so they pass a queue but cannot stop it. */
-  void executeLate(Runnable turn) {
+  private void runNext() {
+    begun.incrementAndGet();
+    takeNext().run();
+    if (!late.isEmpty() && !highWaits()) {
+      for (BooleanSupplier next = late.poll(); next != null && !next.getAsBoolean(); ) {
+        next = late.poll();
+      }
+    }
+  }
+
+  private synchronized Runnable takeNext() {
+    Priority highest = requireNonNull(turns.highest());
+    Priority chosen = highest;
+    for (Priority lower : Priority.HIGHEST_FIRST) {
+      if (highest.isAbove(lower)
+          && turns.has(lower)
+          && passes.merge(lower, 1, Integer::sum) > MOST_PASSES
+          && chosen == highest) {
+        chosen = lower;
+      }
+    }
+    passes.remove(chosen);
+    return turns.take(chosen);
+  }
+
+  private synchronized boolean highWaits() {
+    return turns.has(Priority.HIGH);
+  }
+
+  /**
+   * Such turns also get every other place that a high priority leaves, so they pass a queue but
+   * cannot stop it.
+   */
+  void executeLate(Share share, Runnable turn) {
     AtomicBoolean taken = new AtomicBoolean();
     BooleanSupplier once =
         () -> {
@@ -67,9 +120,11 @@ final class Workers implements Executor {
           return first;
         };
     late.add(once);
-    execute(() -> {
-      boolean _ = once.getAsBoolean();
-    });
+    execute(
+        share,
+        () -> {
+          boolean _ = once.getAsBoolean();
+        });
   }
 
   boolean hasQueue() {

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.net.Share;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -20,6 +21,7 @@ import turntable.sql.SqlState;
  * @param session the process id of the client's session, or zero
  * @param batchRows a statement that scans this many rows goes to the Spark cluster
  * @param profile the id under which engines keep its plans with their rows and times, or zero
+ * @param sentShare null from a node that knows no priorities, and for a node's own work
  */
 public record Terms(
     int lockTimeoutMillis,
@@ -28,7 +30,8 @@ public record Terms(
     long companion,
     int session,
     long batchRows,
-    long profile) {
+    long profile,
+    @Nullable Share sentShare) {
   public static final long NEVER_BATCH = 0;
   public static final long ALWAYS_BATCH = -1;
 
@@ -37,24 +40,36 @@ public record Terms(
   private static final Logger LOG = LoggerFactory.getLogger("Trace");
 
   public Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String trace) {
-    this(lockTimeoutMillis, memoryBytes, trace, 0, 0, NEVER_BATCH, 0);
+    this(lockTimeoutMillis, memoryBytes, trace, 0, 0, NEVER_BATCH, 0, null);
   }
 
   public Terms withBatchRows(long rows) {
-    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, session, rows, profile);
+    return new Terms(
+        lockTimeoutMillis, memoryBytes, trace, companion, session, rows, profile, sentShare);
+  }
+
+  public Share share() {
+    return sentShare == null ? Share.OF_NODE : sentShare;
+  }
+
+  public Terms withShare(Share share) {
+    return new Terms(
+        lockTimeoutMillis, memoryBytes, trace, companion, session, batchRows, profile, share);
   }
 
   public Terms forSession(int processId) {
     return new Terms(
-        lockTimeoutMillis, memoryBytes, trace, companion, processId, batchRows, profile);
+        lockTimeoutMillis, memoryBytes, trace, companion, processId, batchRows, profile, sentShare);
   }
 
   public Terms profiledAs(long id) {
-    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, session, batchRows, id);
+    return new Terms(
+        lockTimeoutMillis, memoryBytes, trace, companion, session, batchRows, id, sentShare);
   }
 
   public Terms tracedAs(String name) {
-    return new Terms(lockTimeoutMillis, memoryBytes, name, companion, session, batchRows, profile);
+    return new Terms(
+        lockTimeoutMillis, memoryBytes, name, companion, session, batchRows, profile, sentShare);
   }
 
   public Terms withLockTimeoutAtMost(int millis) {
@@ -62,13 +77,14 @@ public record Terms(
   }
 
   public Terms withLockTimeout(int millis) {
-    return new Terms(millis, memoryBytes, trace, companion, session, batchRows, profile);
+    return new Terms(millis, memoryBytes, trace, companion, session, batchRows, profile, sentShare);
   }
 
   public Terms withCompanion(long owner) {
     return owner == companion
         ? this
-        : new Terms(lockTimeoutMillis, memoryBytes, trace, owner, session, batchRows, profile);
+        : new Terms(
+            lockTimeoutMillis, memoryBytes, trace, owner, session, batchRows, profile, sentShare);
   }
 
   public boolean traced() {

@@ -92,7 +92,8 @@ final class Jobs {
                       });
             },
             timer,
-            job.onlyReads())
+            job.onlyReads(),
+            job.terms().share())
         .start();
     return answered;
   }

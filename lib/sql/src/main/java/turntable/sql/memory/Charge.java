@@ -3,6 +3,8 @@ package turntable.sql.memory;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
+import turntable.net.Priority;
+import turntable.net.Share;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.MemoryAccount.Patience;
@@ -65,11 +67,13 @@ public final class Charge implements AutoCloseable {
   /** As {@link #add(long)}, but waits its turn until the deadline or an interrupt. */
   public void add(long bytes, Deadline deadline) {
     boolean newcomer = held.get() <= account.smallBytes();
-    if ((isSmall(bytes) || !newcomer || !account.hasWaiters()) && tryAdd(bytes)) {
+    Share share = WorkMemory.currentShare();
+    if ((isSmall(bytes) || !newcomer || !account.hasWaitersBefore(share.priority()))
+        && tryAdd(bytes)) {
       return;
     }
     requireThatItCouldFit(held.get() + bytes);
-    Patience patience = new Patience(deadline, () -> {});
+    Patience patience = new Patience(deadline, () -> {}, share);
     if (newcomer) {
       settle(
           bytes,
@@ -148,14 +152,14 @@ public final class Charge implements AutoCloseable {
     }
   }
 
-  boolean tryTurn(long bytes, boolean query) {
-    return !account.hasWaiters()
-        && (!query || account.starts().hasRoom())
-        && take(bytes, account.turnLimit());
+  boolean tryTurn(long bytes, boolean query, Priority priority) {
+    return !account.hasWaitersBefore(priority)
+        && (!query || account.starts().hasRoom(priority))
+        && take(bytes, account.turnLimit(priority));
   }
 
   void awaitTurn(long bytes, boolean halted, boolean query, Patience patience) {
-    long limit = account.turnLimit();
+    long limit = account.turnLimit(patience.priority());
     settle(
         bytes,
         limit,
@@ -165,10 +169,8 @@ public final class Charge implements AutoCloseable {
   }
 
   void addTurnFirst(long bytes, Patience patience) {
-    settle(
-        bytes,
-        account.turnLimit(),
-        account.awaitMore(held.get() + 1, bytes, account.turnLimit(), patience));
+    long limit = account.turnLimit(patience.priority());
+    settle(bytes, limit, account.awaitMore(held.get() + 1, bytes, limit, patience));
   }
 
   void addMore(long bytes, Patience patience) {

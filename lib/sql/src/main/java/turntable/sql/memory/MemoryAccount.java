@@ -1,20 +1,23 @@
 package turntable.sql.memory;
 
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import turntable.net.Cores;
 import turntable.net.Deadline;
+import turntable.net.FairQueue;
+import turntable.net.Priority;
+import turntable.net.Share;
 
 /**
  * The memory that clients' work may hold on a node. Work that can spill may fill half of it, new
  * heavy statements are let in up to three quarters, and what cannot spill may fill seven eighths.
- * So short statements always find room. Safe for several threads.
+ * So short statements always find room. A high priority is let in an eighth further, and a low one
+ * an eighth less far. Safe for several threads.
  */
 public final class MemoryAccount {
   static final long TURN_BYTES = 8 << 20;
@@ -39,8 +42,8 @@ public final class MemoryAccount {
   /** Statements that turned out heavy on their way, and now wait with what they had gathered. */
   private final AtomicInteger halted = new AtomicInteger();
 
-  /** Waiters that hold nothing yet, in order of arrival. */
-  private final Queue<Thread> newcomers = new ConcurrentLinkedQueue<>();
+  /** Waiters that hold nothing yet. Its own monitor guards it. */
+  private final FairQueue<Thread> newcomers = new FairQueue<>();
 
   /** Whether the first of them is waiting for memory, and not for a processor. */
   private volatile boolean firstLacksMemory;
@@ -51,7 +54,11 @@ public final class MemoryAccount {
   private final Map<Object, Set<Charge>> charges = new ConcurrentHashMap<>();
 
   /** How long to wait. {@code check} throws if the work was cancelled. */
-  record Patience(Deadline deadline, Runnable check) {
+  record Patience(Deadline deadline, Runnable check, Share share) {
+    Priority priority() {
+      return share.priority();
+    }
+
     boolean pause(long nanos) {
       LockSupport.parkNanos(Math.min(nanos, deadline.remainingNanos()));
       check.run();
@@ -111,12 +118,33 @@ public final class MemoryAccount {
     return capacity / 2;
   }
 
-  long turnLimit() {
-    return capacity - capacity / 4;
+  long turnLimit(Priority priority) {
+    return capacity - capacity / 4 + headroom(priority);
   }
 
-  boolean hasWaiters() {
-    return !newcomers.isEmpty() || heldByWaiters.get() > 0;
+  private long headroom(Priority priority) {
+    return switch (priority) {
+      case HIGH -> capacity / 8;
+      case NORMAL -> 0;
+      case LOW -> -capacity / 8;
+    };
+  }
+
+  /** Whether a newcomer of this priority has to stand behind others. */
+  boolean hasWaitersBefore(Priority priority) {
+    synchronized (newcomers) {
+      return newcomers.hasAtOrAbove(priority) || yieldsToHolders(priority);
+    }
+  }
+
+  private boolean yieldsToHolders(Priority priority) {
+    return priority != Priority.HIGH && heldByWaiters.get() > 0;
+  }
+
+  private @Nullable Thread firstNewcomer() {
+    synchronized (newcomers) {
+      return newcomers.peek();
+    }
   }
 
   boolean hasWaitersForMemory() {
@@ -163,19 +191,22 @@ public final class MemoryAccount {
   }
 
   /**
-   * Waits behind earlier newcomers, and behind all work that holds memory and wants more. A {@code
-   * query} also waits for room among the {@link RecentStarts}.
+   * Waits for its turn among the newcomers and, unless its priority is high, behind all work that
+   * holds memory and wants more. A {@code query} also waits for room among the {@link
+   * RecentStarts}.
    */
   boolean awaitFirst(long bytes, long limit, boolean query, Patience patience) {
     Thread self = Thread.currentThread();
-    newcomers.add(self);
+    synchronized (newcomers) {
+      newcomers.add(patience.share(), self);
+    }
     boolean first = false;
     try {
       while (true) {
-        first = self.equals(newcomers.peek());
+        first = self.equals(firstNewcomer());
         if (first) {
-          boolean due = !query || starts.hasRoom();
-          if (due && heldByWaiters.get() == 0 && take(bytes, limit)) {
+          boolean due = !query || starts.hasRoom(patience.priority());
+          if (due && !yieldsToHolders(patience.priority()) && take(bytes, limit)) {
             return true;
           }
           firstLacksMemory = due;
@@ -188,8 +219,10 @@ public final class MemoryAccount {
       if (first) {
         firstLacksMemory = false;
       }
-      newcomers.remove(self);
-      LockSupport.unpark(newcomers.peek());
+      synchronized (newcomers) {
+        newcomers.remove(patience.share(), self);
+      }
+      LockSupport.unpark(firstNewcomer());
     }
   }
 
@@ -200,7 +233,7 @@ public final class MemoryAccount {
    */
   boolean awaitHalted(long bytes, long limit, boolean query, Patience patience) {
     try {
-      return halted.incrementAndGet() * smallBytes() <= capacity / 4
+      return halted.incrementAndGet() * smallBytes() <= capacity / 4 + headroom(patience.priority())
           && awaitFirst(bytes, limit, query, patience);
     } finally {
       halted.decrementAndGet();

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
+import turntable.net.Share;
 import turntable.net.TimeLimits;
 import turntable.sql.memory.MemoryAccount.Patience;
 
@@ -43,6 +44,7 @@ public final class WorkMemory {
   private final boolean confined;
 
   private volatile int session;
+  private volatile Share share = Share.OF_NODE;
   private volatile boolean stuck;
 
   // Guarded by this.
@@ -129,6 +131,16 @@ public final class WorkMemory {
   /** Makes it one of a session's several. What those keep would be in the way of a retry too. */
   public void belongTo(int sessionId) {
     session = sessionId;
+  }
+
+  /** Decides its place in the queue for a turn. */
+  public void setShare(Share share) {
+    this.share = share;
+  }
+
+  static Share currentShare() {
+    WorkMemory memory = current();
+    return memory == null ? Share.OF_NODE : memory.share;
   }
 
   Object client() {
@@ -485,7 +497,7 @@ public final class WorkMemory {
       boolean query = habit != null;
       if (standing == Standing.COMMITTED) {
         charge.overdraw(turnBytes());
-      } else if (!charge.tryTurn(turnBytes(), query)) {
+      } else if (!charge.tryTurn(turnBytes(), query, share.priority())) {
         await(patience -> {
           if (standing == Standing.NEW) {
             charge.awaitTurn(turnBytes(), halted, query, patience);
@@ -494,7 +506,7 @@ public final class WorkMemory {
           }
         });
       }
-      recent = query ? account.starts().add() : null;
+      recent = query ? account.starts().add(share.priority()) : null;
       hadTurn = true;
       resting = false;
     }
@@ -512,7 +524,7 @@ public final class WorkMemory {
   }
 
   private void await(Consumer<Patience> wait) {
-    allowance.spend(
-        deadline -> wait.accept(new Patience(deadline.atMost(TimeLimits.MEMORY), checkCancelled)));
+    allowance.spend(deadline ->
+        wait.accept(new Patience(deadline.atMost(TimeLimits.MEMORY), checkCancelled, share)));
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import turntable.net.Deadline;
+import turntable.net.Priority;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -25,7 +26,7 @@ class MemoryAccountTest {
   private CompletableFuture<Void> waiting(Charge charge, long bytes) {
     var added =
         CompletableFuture.runAsync(() -> charge.add(bytes, later), Thread::startVirtualThread);
-    while (!account.hasWaiters()) {
+    while (!account.hasWaitersBefore(Priority.NORMAL)) {
       Thread.onSpinWait();
     }
     return added;

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import turntable.net.Deadline;
+import turntable.net.Priority;
+import turntable.net.Share;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Json;
@@ -35,7 +37,7 @@ class WorkMemoryTest {
     impatient().hold(100_000);
     assertThatThrownBy(() -> impatient().hold(MB)).hasMessage("it waited");
     assertThat(account.used()).isEqualTo(100 * MB);
-    assertThat(account.hasWaiters()).isFalse();
+    assertThat(account.hasWaitersBefore(Priority.NORMAL)).isFalse();
   }
 
   @Test
@@ -124,7 +126,24 @@ class WorkMemoryTest {
     // The first is still running, and has stopped counting.
     assertThat(System.nanoTime() - began).isGreaterThanOrEqualTo(RecentStarts.COUNTS_FOR.toNanos());
     second.rest();
-    assertThat(paced.starts().hasRoom()).isTrue();
+    assertThat(paced.starts().hasRoom(Priority.NORMAL)).isTrue();
+  }
+
+  @Test
+  void aHigherPriorityStillGetsATurnWhereALowerMustWait() {
+    for (Priority priority : Priority.HIGHEST_FIRST.reversed()) {
+      int turns = 0;
+      try {
+        for (; ; turns++) {
+          WorkMemory memory = impatient();
+          memory.setShare(new Share(priority, 1));
+          memory.startHeavy();
+        }
+      } catch (SqlException ended) {
+        assertThat(ended).hasMessage("it waited");
+      }
+      assertThat(turns).as("turns of %s", priority).isPositive();
+    }
   }
 
   @Test

@@ -108,6 +108,7 @@ public final class Job {
     this.caller = request.caller();
     this.terms = request.terms();
     memory.belongTo(terms.session());
+    memory.setShare(terms.share());
     this.patienceNanos = request.patienceNanos();
     this.reads = request.work() instanceof Request.Read;
     this.early = request.work() instanceof Request.Read read && read.call().isEarly();

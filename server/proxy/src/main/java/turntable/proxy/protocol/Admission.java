@@ -3,26 +3,29 @@ package turntable.proxy.protocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import turntable.net.FairQueue;
 import turntable.net.Loop;
+import turntable.net.Priority;
+import turntable.net.Share;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /**
  * Bounds the statements that one proxy works on at once, before anything is spent on them. The
- * others wait in order of arrival, parked, so a long queue costs nothing. A place lapses after a
- * moment, so whatever waits for a lock or a client, or is simply long, keeps nobody out.
+ * others wait, parked, so a long queue costs nothing. No statement waits for one of a lower
+ * priority, and the roles of one priority share the places evenly. A place lapses after a moment,
+ * so whatever waits for a lock or a client, or is simply long, keeps nobody out.
  *
  * <p>Each network thread has places of its own, so a statement that has waited still runs on its
  * session's thread, and costs no more than one that has not.
@@ -79,12 +82,25 @@ public final class Admission {
   }
 
   /** Takes a place, or joins the queue for one. It must be awaited, and then left. */
-  Ticket arrive() {
+  Ticket arrive(Share share) {
+    return lane().arrive(share);
+  }
+
+  /**
+   * Takes a place, which must be left, or returns null if the statement would have to queue. It
+   * never blocks.
+   */
+  public @Nullable Ticket tryEnter(Share share) {
+    return lane().tryEnter(share);
+  }
+
+  private Lane lane() {
     Loop loop = Loop.current();
-    return (loop == null
-            ? ofOtherThreads
-            : lanes.computeIfAbsent(loop, own -> new Lane(own::crowding)))
-        .arrive();
+    if (loop == null) {
+      return ofOtherThreads;
+    }
+    Lane known = lanes.get(loop);
+    return known != null ? known : lanes.computeIfAbsent(loop, own -> new Lane(own::crowding));
   }
 
   public static SqlException refusal() {
@@ -103,8 +119,9 @@ public final class Admission {
   }
 
   /** One statement's turn. */
-  static final class Ticket {
+  public static final class Ticket {
     private final Lane lane;
+    private final Share share;
     private final Thread thread = Thread.currentThread();
     private volatile State state = State.WAITING;
     private volatile BooleanSupplier givenUp = () -> false;
@@ -112,8 +129,12 @@ public final class Admission {
     /** When it arrived, and then when it was admitted. Guarded by the lane. */
     private long since = System.nanoTime();
 
-    private Ticket(Lane lane) {
+    /** Whether it has a place that has not lapsed. Guarded by the lane. */
+    private boolean counts;
+
+    private Ticket(Lane lane, Share share) {
       this.lane = lane;
+      this.share = share;
     }
 
     boolean isAdmitted() {
@@ -129,7 +150,8 @@ public final class Admission {
       return isAdmitted();
     }
 
-    void leave() {
+    /** From any thread. */
+    public void leave() {
       Ticket next = lane.passOn(this);
       if (next != null) {
         LockSupport.unpark(next.thread);
@@ -137,10 +159,16 @@ public final class Admission {
     }
   }
 
-  /** One thread's places and queue. Its monitor guards them, and both are oldest first. */
+  /** One thread's places and queue. Its monitor guards them. */
   private final class Lane {
-    private final SequencedSet<Ticket> admitted = new LinkedHashSet<>();
-    private final Queue<Ticket> waiting = new ArrayDeque<>();
+    /** Oldest first. One that has left stays until it is the first, so leaving needs no search. */
+    private final Queue<Ticket> admitted = new ArrayDeque<>();
+
+    /** By priority, the places that are in use. */
+    private final int[] taken = new int[Priority.HIGHEST_FIRST.size()];
+
+    private final Map<Share, Integer> takenByRole = new HashMap<>();
+    private final FairQueue<Ticket> waiting = new FairQueue<>();
     private final IntSupplier crowding;
     private boolean ticking;
 
@@ -148,14 +176,17 @@ public final class Admission {
       this.crowding = crowding;
     }
 
-    Ticket arrive() {
-      Ticket ticket = new Ticket(this);
+    synchronized @Nullable Ticket tryEnter(Share share) {
+      Ticket ticket = new Ticket(this, share);
+      return admitAtOnce(ticket) ? ticket : null;
+    }
+
+    Ticket arrive(Share share) {
+      Ticket ticket = new Ticket(this, share);
       boolean startTicking = false;
       synchronized (this) {
-        if (waiting.isEmpty() && makeRoom(ticket.since)) {
-          admit(ticket, ticket.since);
-        } else {
-          waiting.add(ticket);
+        if (!admitAtOnce(ticket)) {
+          waiting.add(share, ticket);
           startTicking = !ticking;
           ticking = true;
         }
@@ -166,27 +197,63 @@ public final class Admission {
       return ticket;
     }
 
-    synchronized @Nullable Ticket passOn(Ticket leaving) {
-      return admitted.remove(leaving) && !waiting.isEmpty() ? admitNext(System.nanoTime()) : null;
+    private boolean admitAtOnce(Ticket ticket) {
+      Priority priority = ticket.share.priority();
+      if ((ticking && waiting.hasAtOrAbove(priority)) || !hasRoom(priority, ticket.since)) {
+        return false;
+      }
+      admit(ticket, ticket.since);
+      return true;
     }
 
-    private boolean makeRoom(long now) {
-      int places = places() * crowding.getAsInt();
-      while (admitted.size() >= places
-          && now - admitted.getFirst().since > limits.lapse().toNanos()) {
-        admitted.removeFirst();
+    synchronized @Nullable Ticket passOn(Ticket leaving) {
+      return free(leaving) && ticking ? admitNext(System.nanoTime()) : null;
+    }
+
+    private boolean free(Ticket ticket) {
+      if (!ticket.counts) {
+        return false;
       }
-      return admitted.size() < places;
+      ticket.counts = false;
+      taken[rankOf(ticket.share.priority())]--;
+      takenByRole.computeIfPresent(ticket.share, (_, places) -> places == 1 ? null : places - 1);
+      return true;
+    }
+
+    /** A low priority's statements count against their own, and a high one's against all. */
+    private boolean hasRoom(Priority priority, long now) {
+      long lapse = limits.lapse().toNanos();
+      for (Ticket first = admitted.peek();
+          first != null && (!first.counts || now - first.since > lapse);
+          first = admitted.peek()) {
+        free(admitted.remove());
+      }
+      int used = 0;
+      for (int rank = 0; rank <= rankOf(priority); rank++) {
+        used += taken[rank];
+      }
+      return used < places() * crowding.getAsInt();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It is stored nowhere.
+    private static int rankOf(Priority priority) {
+      return priority.ordinal();
     }
 
     private @Nullable Ticket admitNext(long now) {
-      return waiting.isEmpty() || !makeRoom(now) ? null : admit(waiting.remove(), now);
+      Priority highest = waiting.highest();
+      return highest == null || !hasRoom(highest, now)
+          ? null
+          : admit(waiting.take(highest, share -> takenByRole.getOrDefault(share, 0)), now);
     }
 
     private Ticket admit(Ticket ticket, long now) {
       ticket.since = now;
+      ticket.counts = true;
       ticket.state = State.ADMITTED;
       admitted.add(ticket);
+      taken[rankOf(ticket.share.priority())]++;
+      takenByRole.merge(ticket.share, 1, Integer::sum);
       return ticket;
     }
 
@@ -217,7 +284,7 @@ public final class Admission {
           return ticket.state == State.TURNED_AWAY;
         });
       }
-      ticking = !waiting.isEmpty();
+      ticking = waiting.highest() != null;
       return ticking;
     }
   }

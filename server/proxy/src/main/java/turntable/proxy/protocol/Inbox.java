@@ -1,13 +1,18 @@
 package turntable.proxy.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
+import turntable.net.Share;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.session.Session;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Message;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.parse.FirstWord;
 
 /** A client's messages, and their place among those that the proxy works on. */
@@ -68,11 +73,14 @@ final class Inbox {
 
   /** Returns false if it was turned away. */
   boolean awaitPlace() {
+    Share share = session.share();
+    EagerThreads.setShare(share);
+    requireNonNull(WorkMemory.current()).setShare(share);
     // Others may be waiting for a transaction's locks, so it never queues.
     if (ticket != null || session.transaction().mayHoldLocks()) {
       return true;
     }
-    Admission.Ticket turn = admission.arrive();
+    Admission.Ticket turn = admission.arrive(share);
     ticket = turn;
     if (turn.isAdmitted()) {
       return true;

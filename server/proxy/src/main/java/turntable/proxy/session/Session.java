@@ -15,6 +15,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.Address;
 import turntable.net.EagerThreads;
+import turntable.net.Share;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.notify.Mailbox;
 import turntable.proxy.plan.Names;
@@ -346,6 +347,10 @@ public final class Session implements AdvisoryLocks.Holder {
   /** For a cursor that a routine opens without a name. */
   public long nextCursorNumber() {
     return ++unnamedCursors;
+  }
+
+  public Share share() {
+    return settings.values().terms().share();
   }
 
   public Terms terms() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.controlapi.Applying;
 import turntable.engineapi.Terms;
+import turntable.net.Priority;
+import turntable.net.Share;
 import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.Zones;
 
@@ -76,7 +78,11 @@ public final class Values {
     defaultDeferrable = isOn(Settings.DEFAULT_DEFERRABLE);
     terms =
         new Terms((int) amount(Settings.LOCK_TIMEOUT), amount(Settings.MEMORY_LIMIT) << 10, null)
-            .withBatchRows(batchRows);
+            .withBatchRows(batchRows)
+            .withShare(
+                new Share(
+                    Priority.NORMAL,
+                    atLogin.getOrDefault(Settings.SESSION_AUTHORIZATION, "").hashCode()));
     traced = isOn(Settings.TRACE);
     traceThresholdMillis = amount(Settings.TRACE_THRESHOLD);
     traceOneIn = Integer.parseInt(get(Settings.TRACE_ONE_IN));
