@@ -29,8 +29,8 @@ Running the reader inside the writer's open scope was considered, and dropped: a
 
 **Wrong guess.** Marking the rows as an effect was not enough. A subquery in a select list was still computed for a whole batch, and before the insert's defaults. The subquery itself is now the effect, and the two select lists are merged, as in PostgreSQL.
 
-**Left to the plan.** A step under a join, a sort or an aggregate runs whole before its reader draws, which keeps large statements fast. That is one of PostgreSQL's orders: `WITH w AS (INSERT ... nextval('s') ... RETURNING *) INSERT ... SELECT nextval('s') FROM w JOIN k USING (i)`
-drew 4, 5, 6 on PostgreSQL 15, and 2, 4, 6 once `k` had an index. A statement that also has a locking subquery, `currval` or `lastval`, or that updates or deletes from a table which an earlier part wrote, takes no turns. That is the known issue [`with-turns`](with-turns.md).
+**Left to the plan.** A step under a join by key, a sort or an aggregate runs whole before its reader draws, which keeps large statements fast. That is one of PostgreSQL's orders: `WITH w AS (INSERT ... nextval('s') ... RETURNING *) INSERT ... SELECT nextval('s') FROM w JOIN k USING (i)`
+drew 4, 5, 6 on PostgreSQL 15, and 2, 4, 6 once `k` had an index. Other joins, locks, `currval` and triggers [got their turns later](with-turns.md).
 
 **Test.** `cases/draws.txt` and `RefusedStepsTest`.
 

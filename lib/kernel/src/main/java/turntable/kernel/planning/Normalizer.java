@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.operator.Pace;
+import turntable.sql.bind.TurnRows;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -226,6 +227,7 @@ final class Normalizer {
         join.lateral()
             && (Terms.reads(right, outer)
                 || callsFunction(right)
+                || TurnRows.isLoop(join)
                 || Correlations.of(join.right()).stream()
                     .anyMatch(column -> Terms.reads(valueOf(column)).intersects(outer)));
     Plan.Join plain =

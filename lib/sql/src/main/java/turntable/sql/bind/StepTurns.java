@@ -1,13 +1,13 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import turntable.sql.bind.WriteSteps.Step;
 import turntable.sql.bind.WriteSteps.Turn;
 import turntable.sql.plan.BoundStatement;
@@ -19,11 +19,12 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.RowsInStep;
 
 /**
- * Decides when the steps of a statement run, if some of them draw from one sequence. PostgreSQL
- * makes each row of a WITH query when its reader asks for it, so the two draw by turns.
+ * Decides when the steps of a statement run, if one could notice another: they draw from one
+ * sequence, or run stored code. PostgreSQL makes each row of a WITH query when its reader asks for
+ * it, so the two take turns.
  *
- * <p>Under a join, a sort or an aggregate a step runs whole before its reader draws, as it does in
- * those of PostgreSQL's plans that hash or sort its rows. That keeps large statements fast.
+ * <p>Under a join by key, a sort or an aggregate a step runs whole before its reader goes on, as it
+ * does in those of PostgreSQL's plans that hash or sort its rows. That keeps large statements fast.
  */
 final class StepTurns {
   /**
@@ -59,8 +60,8 @@ final class StepTurns {
   private StepTurns(List<Step> steps) {
     this.steps = steps;
     for (int i = 0; i < steps.size(); i++) {
-      Reading first = new Reading(i, false, true, false);
       Program<Plan> program = steps.get(i).statement().program();
+      Reading first = new Reading(i, program.fires() != null, !steps.get(i).locksOnly(), false);
       List<Plan> queries =
           program instanceof Program.Write<Plan> write ? write.forEachRow() : program.queries();
       walk(queries.getFirst(), first, new HashMap<>());
@@ -70,38 +71,35 @@ final class StepTurns {
 
   /** The same steps, with their turns. */
   static List<Step> assigned(List<Step> steps) {
-    long drawing = steps.stream().filter(step -> !drawsOf(step).isEmpty()).count();
-    return drawing > 1 && mayInterleave(steps) ? new StepTurns(steps).assign() : steps;
+    return WriteSteps.shareSequence(steps) || steps.stream().anyMatch(StepTurns::runsCode)
+        ? new StepTurns(steps).assign()
+        : steps;
   }
 
-  private static Set<Expr> drawsOf(Step step) {
-    return SharedDraws.draws(step.statement().program());
+  private static boolean runsCode(Step step) {
+    return step.statement().program().fires() != null || step.callsVolatile();
   }
 
-  /**
-   * Locks and {@code currval} have rules of their own between steps, and a step that leaves alone
-   * the rows of an earlier one needs them all.
-   */
-  private static boolean mayInterleave(List<Step> steps) {
-    Set<Integer> touched = new HashSet<>();
-    for (Step step : steps) {
-      Program<Plan> program = step.statement().program();
-      boolean follows = step.touches() >= 0 && !touched.add(step.touches());
-      if (step.locksOnly()
-          || (program instanceof Program.Write<Plan> write && write.subqueryLock() != null)
-          || program.queries().stream()
-              .anyMatch(query ->
-                  Plans.anyExpression(
-                      query,
-                      expr ->
-                          RowsInStep.isLastValue(expr)
-                              || (follows
-                                  && expr instanceof Expr.Parameter parameter
-                                  && parameter.index() == step.touches())))) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean asksLastValue(Step step) {
+    return step.statement().program().queries().stream()
+        .anyMatch(query -> Plans.anyExpression(query, RowsInStep::isLastValue));
+  }
+
+  private static boolean draws(Step step) {
+    return SharedDraws.between(step.statement().program(), step.statement().program());
+  }
+
+  /** Whether it can matter which of the two goes first. */
+  private static boolean areRivals(Step one, Step other) {
+    return SharedDraws.between(one.statement().program(), other.statement().program())
+        || notices(one, other)
+        || notices(other, one);
+  }
+
+  private static boolean notices(Step watcher, Step other) {
+    boolean writes = other.statement().program() instanceof Program.Write && !other.locksOnly();
+    return (runsCode(watcher) && (writes || runsCode(other) || asksLastValue(other)))
+        || ((runsCode(watcher) || asksLastValue(watcher)) && draws(other));
   }
 
   private void walk(Plan node, Reading how, Map<Integer, List<Reading>> ofShared) {
@@ -126,6 +124,14 @@ final class StepTurns {
         walk(join.left(), how, ofShared);
         walk(join.right(), how.later(), ofShared);
       }
+      case Plan.Join join when join.kind() != Plan.JoinKind.FULL -> {
+        for (Plan input : Plans.children(join)) {
+          boolean loose =
+              (NestedLoops.isInner(join) && NestedLoops.isInner(input))
+                  || loopsOf(how.reader()).allMatch(loops -> loops.isLoose(input));
+          walk(input, loose ? how.later() : how.whole(), ofShared);
+        }
+      }
       case Plan.SetOperation union when union.all() && union.kind() == Plan.SetKind.UNION -> {
         walk(union.left(), how, ofShared);
         walk(union.right(), how.later(), ofShared);
@@ -140,6 +146,10 @@ final class StepTurns {
     if (query != null) {
       walk(query, how.inSubquery(expr instanceof Expr.CompareSubquery), ofShared);
     }
+  }
+
+  private Stream<NestedLoops> loopsOf(int step) {
+    return steps.get(step).statement().program().queries().stream().map(NestedLoops::new);
   }
 
   private List<Reading> readingsOf(int step) {
@@ -162,16 +172,15 @@ final class StepTurns {
     Set<Integer> askers = new HashSet<>();
     for (int i = steps.size() - 1; i >= 0; i--) {
       Set<Integer> own = withInputs(i);
-      Set<Expr> drawn = new HashSet<>();
-      own.forEach(each -> drawn.addAll(drawsOf(steps.get(each))));
       List<Integer> rivals =
           IntStream.range(0, steps.size())
               .filter(other ->
-                  !own.contains(other) && !Collections.disjoint(drawn, drawsOf(steps.get(other))))
+                  !own.contains(other)
+                      && own.stream().anyMatch(it -> areRivals(steps.get(it), steps.get(other))))
               .boxed()
               .toList();
       turns[i] = Turn.AT_ONCE;
-      if (rivals.isEmpty() || readingsOf(i).isEmpty()) {
+      if (rivals.isEmpty() || readingsOf(i).isEmpty() || steps.get(i).locksOnly()) {
         continue;
       }
       boolean byRow = false;
@@ -191,6 +200,14 @@ final class StepTurns {
     if (askers.isEmpty()) {
       return steps;
     }
+    for (int i = 0; i < turns.length; i++) {
+      if (steps.get(i).locksOnly()) {
+        turns[i] = mayWaitForReader(i) ? Turn.WHEN_ASKED : Turn.AT_ONCE;
+        readingsOf(i).forEach(each -> askers.add(each.reader()));
+      } else if (asksLastValue(steps.get(i))) {
+        askers.add(i);
+      }
+    }
     Set<Integer> putOff = new HashSet<>();
     IntStream.range(0, turns.length)
         .filter(i -> turns[i] != Turn.AT_ONCE)
@@ -208,6 +225,25 @@ final class StepTurns {
               askers.contains(i) || turns[i] == Turn.BY_ROW);
         })
         .toList();
+  }
+
+  /**
+   * A lock must not see the changes of a later step. One whose rows are {@link LateRows} waits in
+   * its own way.
+   */
+  private boolean mayWaitForReader(int lock) {
+    Step step = steps.get(lock);
+    Set<Long> tables = new HashSet<>();
+    step.statement().relations().forEach(table -> tables.add(table.id()));
+    return !readingsOf(lock).isEmpty()
+        && steps.stream()
+            .skip(lock + 1)
+            .map(Step::statement)
+            .noneMatch(later ->
+                LateRows.readBy(later.program().queries()).contains(step.feeds())
+                    || (later.program() instanceof Program.Write<Plan> write
+                        && !write.command().locksOnly()
+                        && tables.contains(later.relations().getFirst().id())));
   }
 
   /** A writer shows a step all that the transaction has written, whereas the proxy does not. */

@@ -14,6 +14,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 
 /**
@@ -23,6 +24,8 @@ import turntable.sql.plan.Source;
 public final class TurnRows {
   /** Marks their scans, in the way of {@link LateRows#COLUMN}. */
   private static final String COLUMN = "\0row in turn";
+
+  private static final String IN_TURN = "in turn";
 
   private TurnRows() {}
 
@@ -99,7 +102,18 @@ public final class TurnRows {
             node instanceof Plan.Project(Plan scan, _) && isScan(scan)
                 ? fromSlot(node, first + parameters.indexOf(parameterOf(scan).orElseThrow()))
                 : Plans.mapExpressions(node, TurnRows::withSubqueriesInTurn);
-    return widened.with(step.program().map(query -> Plans.rewrite(query, rule)), step.parameters());
+    Program<Plan> looped =
+        parameters.isEmpty() ? step.program() : step.program().map(TurnRows::withLoops);
+    return widened.with(looped.map(query -> Plans.rewrite(query, rule)), step.parameters());
+  }
+
+  private static Plan withLoops(Plan query) {
+    return new NestedLoops(query).around(TurnRows::mayRead, query);
+  }
+
+  /** Whether it is a loop around such rows, which must keep its order and not read ahead. */
+  public static boolean isLoop(Plan.Join join) {
+    return join.condition() instanceof Expr.Call call && call.function().name().equals(IN_TURN);
   }
 
   private static Plan fromSlot(Plan fields, int slot) {
@@ -118,15 +132,16 @@ public final class TurnRows {
   /** It may also do so through a WITH query. */
   private static boolean mayRead(Plan query) {
     return query instanceof Plan.SharedScan
+        || isScan(query)
         || (query instanceof Plan.Scan scan && scan.output().stream().anyMatch(TurnRows::isRow))
         || Plans.children(query).stream().anyMatch(TurnRows::mayRead);
   }
 
   /** The same value as an effect, which no operator computes ahead of its row. */
-  private static Expr inTurn(Expr value) {
+  static Expr inTurn(Expr value) {
     return new Expr.Call(
         new ScalarFunction(
-            "in turn",
+            IN_TURN,
             List.of(value.type()),
             value.type(),
             ScalarFunction.Volatility.VOLATILE,

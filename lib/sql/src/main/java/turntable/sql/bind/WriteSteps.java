@@ -24,6 +24,7 @@ import turntable.sql.plan.OuterJoins;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
@@ -48,6 +49,15 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
   public static boolean fitInAPiece(List<Step> steps) {
     return steps.stream().noneMatch(step -> step.locksOnly() || step.asks())
         && !readsBehindWrites(steps);
+  }
+
+  /** Whether two of them draw from one sequence. */
+  public static boolean shareSequence(List<Step> steps) {
+    List<Expr> drawn =
+        steps.stream()
+            .flatMap(step -> SharedDraws.draws(step.statement().program()).stream())
+            .toList();
+    return Set.copyOf(drawn).size() < drawn.size();
   }
 
   /**
@@ -87,6 +97,10 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
       boolean asks) {
     public boolean locksOnly() {
       return StepBinder.locksOnly(statement.program());
+    }
+
+    public boolean callsVolatile() {
+      return statement.program().queries().stream().anyMatch(RoutineCall::anyVolatileIn);
     }
   }
 

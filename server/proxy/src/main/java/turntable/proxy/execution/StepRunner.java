@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -63,7 +65,7 @@ public final class StepRunner {
   private final LateLocks late;
   private final PutOffSteps putOff = new PutOffSteps();
 
-  /** Whether its steps keep to their turns, which engines before the third division cannot. */
+  /** Whether its steps must keep to their turns. Engines before the third division cannot. */
   private final boolean takesTurns;
 
   private long bytes;
@@ -84,7 +86,8 @@ public final class StepRunner {
     this.parameters = withNoRowsPassed(confirmed.plan(), own);
     this.takesTurns =
         confirmed.plan().steps().stream().anyMatch(step -> step.step().asks())
-            && host.services().dispatcher().division().isThird();
+            && host.services().dispatcher().division().isThird()
+            && StepOrder.canBeNoticed(confirmed, host);
   }
 
   /** The parameters of a plan's first step. */
@@ -124,12 +127,13 @@ public final class StepRunner {
     List<CachedPlan.Step> steps = confirmed.plan().steps();
     for (int i = 0; i < steps.size(); i++) {
       CachedPlan.Step step = steps.get(i);
-      if (!isNeeded(step, before, queue)) {
+      // A probe would make the steps that are put off run out of turn.
+      if (!takesTurns && !isNeeded(step, before, queue)) {
         continue;
       }
       if (takesTurns && step.step().turn() != WriteSteps.Turn.AT_ONCE) {
-        putOff.add(
-            step.step().feeds(), step.plan().writes(), () -> rowsInTurn(step, before, queue, call));
+        boolean changes = step.plan().writes() && !step.step().locksOnly();
+        putOff.add(step.step().feeds(), changes, () -> rowsInTurn(step, before, queue, call));
         continue;
       }
       if (answer != null && step.plan().writes()) {
@@ -158,19 +162,29 @@ public final class StepRunner {
   /** As {@link PutOffSteps} has them. */
   private ValueRows rowsInTurn(
       CachedPlan.Step step, Runner before, AfterWrites.Queue queue, Call call) {
-    if (step.step().turn() == WriteSteps.Turn.WHEN_ASKED) {
+    CachedPlan plan = planOf(step, call);
+    if (plan.writes() && !step.step().locksOnly()) {
+      late.takeAllOn(requireNonNull(plan.statement().target()).id());
+    }
+    if (step.step().turn() == WriteSteps.Turn.WHEN_ASKED
+        || !(plan.isInProxy() || plan.callsRoutines())) {
       runStep(step, before, queue, call);
       return ValueRows.endingIn(
           inOneColumn((List<?>) requireNonNull(parameters.get(step.step().feeds()))), null);
     }
-    CachedPlan plan = planOf(step, call);
     Confirmed own = new Confirmed(plan, before, confirmed.point(), confirmed.entries());
     ValueRows rows =
         plan.writes()
             ? writes.stageInTurns(own, argumentsOf(plan), queue)
             : new LocalQuery(host, engines, own).values(argumentsOf(plan), environment);
     List<SqlType> types = step.plan().fields().stream().map(field -> field.type().plain()).toList();
-    return rows.map(lot -> inOneColumn(WriteSteps.asPassed(lot, types, 0, step.step().width())));
+    int width = step.step().width();
+    return rows.map(lot -> {
+      if (step.step().touches() >= 0) {
+        append(step.step().touches(), lot, step.plan().fields(), width, types.size());
+      }
+      return inOneColumn(WriteSteps.asPassed(lot, types, 0, width));
+    });
   }
 
   private static List<@Nullable Object[]> inOneColumn(List<?> passed) {
@@ -285,10 +299,9 @@ public final class StepRunner {
     boolean mayMove =
         plan.sessionValues().calls().stream()
             .noneMatch(each -> Exprs.any(each, RowsInStep::isLastValue));
-    return mayMove
-            && ((takesTurns && step.step().asks())
-                || late.anyWaitsFor(plan)
-                || (plan.writes() && earlyOf(step, call) != null))
+    return (takesTurns && step.step().asks())
+            || (mayMove
+                && (late.anyWaitsFor(plan) || (plan.writes() && earlyOf(step, call) != null)))
         ? plan.inProxy()
         : plan;
   }
@@ -335,6 +348,11 @@ public final class StepRunner {
   }
 
   private List<@Nullable Object> argumentsOf(CachedPlan plan) {
+    // A step that runs now may touch rows, and draw values that currval then shows.
+    Map<Integer, List<?>> inTurn = new HashMap<>();
+    for (int index : takesTurns ? TurnRows.readBy(plan.bound()) : List.<Integer>of()) {
+      inTurn.put(index, plan.isInProxy() ? putOff.asked(index) : putOff.all(index));
+    }
     List<@Nullable Object> arguments =
         plan.sessionValues().calls().isEmpty()
             ? new ArrayList<>(parameters)
@@ -349,9 +367,7 @@ public final class StepRunner {
                       () -> lateRows(index),
                       () -> late.takeAllOn(requireNonNull(plan.statement().target()).id()))));
     }
-    for (int index : takesTurns ? TurnRows.readBy(plan.bound()) : List.<Integer>of()) {
-      arguments.set(index, plan.isInProxy() ? putOff.asked(index) : putOff.all(index));
-    }
+    inTurn.forEach(arguments::set);
     return arguments;
   }
 

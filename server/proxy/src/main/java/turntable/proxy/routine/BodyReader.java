@@ -1,7 +1,10 @@
 package turntable.proxy.routine;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
@@ -13,9 +16,13 @@ import turntable.proxy.spi.Forecast;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RoutineTypes;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Trigger;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.PseudoType;
@@ -77,6 +84,35 @@ public record BodyReader(Session session, Planning planning) {
                 relation.oid(), trigger, trigger.events().getFirst(), null, null, null),
             relation);
     return read(call.callOf(function), call::declareIn, visitor);
+  }
+
+  boolean keepsToItsRow(Trigger trigger, Item relation) {
+    Entries entries = session.transaction().entries();
+    Item function = entries.byId(trigger.action().functionId());
+    if (function == null) {
+      return trigger.action().functionId() == Trigger.SUPPRESS_REDUNDANT_UPDATES;
+    }
+    List<RoutineCode.Meaning> parts = new ArrayList<>();
+    return read(trigger, function, entries.asRelation(relation), parts::add).isEmpty()
+        && parts.stream().allMatch(part -> part.plan() != null && onlyComputes(part.plan()))
+        && !raises(new RoutineCode(function.name(), function.routine()).body());
+  }
+
+  private static boolean onlyComputes(CachedPlan plan) {
+    return plan.bound().relations().isEmpty()
+        && !plan.callsRoutines()
+        && plan.bound().program().queries().stream()
+            .noneMatch(query ->
+                Plans.anyExpression(
+                    query,
+                    part ->
+                        RowsInStep.isLastValue(part)
+                            || (part instanceof Expr.Call call && call.function().hasEffect())));
+  }
+
+  private static boolean raises(@Nullable Object node) {
+    return node instanceof Procedural.Raise
+        || Nodes.children(node).stream().anyMatch(BodyReader::raises);
   }
 
   private List<Forecast.Gap> read(

@@ -37,6 +37,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Routine;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowValue;
@@ -123,6 +124,11 @@ public final class RoutineRunner implements Nesting.Routines {
     try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
       return run(call, code, arguments, own, false);
     }
+  }
+
+  @Override
+  public boolean keepsToItsRow(Trigger trigger, Item relation) {
+    return new BodyReader(session, planning).keepsToItsRow(trigger, relation);
   }
 
   @Override

@@ -15,6 +15,7 @@ import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.type.Environment;
 
 /** What a session's statements and the routines inside them must know of each other. */
@@ -29,6 +30,9 @@ public final class Nesting implements RoutineCall.Runner {
      */
     @Nullable Object @Nullable [] fire(
         TriggerEvent event, Item relation, @Nullable Supplier<QueryView> rows);
+
+    /** Whether it surely uses no table, sequence or routine, and raises nothing. */
+    boolean keepsToItsRow(Trigger trigger, Item relation);
   }
 
   private record OpenWrite(long tableId, Runnable lock, Runnable flush, Runnable onChange) {}
@@ -75,6 +79,10 @@ public final class Nesting implements RoutineCall.Runner {
       used.removeLast();
       triggerDepth--;
     }
+  }
+
+  public boolean keepsToItsRow(Trigger trigger, Item relation) {
+    return requireNonNull(runner).keepsToItsRow(trigger, relation);
   }
 
   public int triggerDepth() {

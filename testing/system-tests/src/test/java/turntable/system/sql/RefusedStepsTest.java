@@ -23,10 +23,8 @@ class RefusedStepsTest {
         "INSERT INTO b SELECT currval('a_id_seq') FROM w, generate_series(1, 1)",
         "INSERT INTO b SELECT c FROM w, LATERAL (SELECT i * currval('a_id_seq') AS c) l",
         "INSERT INTO b SELECT i FROM w RETURNING currval('a_id_seq')",
-        "INSERT INTO b SELECT nextval('a_id_seq') FROM w RETURNING currval('a_id_seq')",
         "INSERT INTO b SELECT currval('a_id_seq') FROM w UNION ALL SELECT i FROM w",
         ", x AS (INSERT INTO b SELECT i FROM w RETURNING n) SELECT currval('a_id_seq') FROM x",
-        ", x AS (INSERT INTO b SELECT nextval('a_id_seq') FROM w RETURNING n) SELECT lastval() FROM x",
         "INSERT INTO b SELECT lastval() FROM w WHERE i > 0",
         "INSERT INTO b SELECT i FROM w WHERE i = currval('a_id_seq')",
         ", x AS (INSERT INTO b VALUES (1)) SELECT currval('a_id_seq') FROM w"
