@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ import turntable.proxy.protocol.Tally;
 import turntable.proxy.session.DatabaseUsers;
 import turntable.proxy.session.OtherProxies;
 import turntable.proxy.session.Services;
+import turntable.proxy.session.Session;
 import turntable.proxy.session.Sessions;
 import turntable.proxy.session.TemporarySchema;
 import turntable.proxy.settings.ProxySettings;
@@ -233,7 +235,14 @@ public final class ProxyNode implements AutoCloseable {
     services.sessions().stopAdopting();
     listener.stopAccepting();
     services.catalog().askForShare(0);
-    evacuation.toNeighbours(MAX_DRAIN_WAIT, waitingFor);
+    evacuation.toNeighbours(MAX_DRAIN_WAIT, this::sendAway, waitingFor);
+  }
+
+  private void sendAway(Predicate<Session> chosen) {
+    Duration spread = MAX_HAND_OVER_TIME.dividedBy(Math.max(1, sessionCount()));
+    services
+        .sessions()
+        .endGradually(chosen, spread.compareTo(HAND_OVER_GAP) < 0 ? spread : HAND_OVER_GAP);
   }
 
   /** How many clients' sessions have moved on, while this process still decrypts for them. */
@@ -245,8 +254,7 @@ public final class ProxyNode implements AutoCloseable {
   @Override
   public void close() {
     listener.stopAccepting();
-    Duration spread = MAX_HAND_OVER_TIME.dividedBy(Math.max(1, sessionCount()));
-    services.sessions().endGradually(spread.compareTo(HAND_OVER_GAP) < 0 ? spread : HAND_OVER_GAP);
+    sendAway(_ -> true);
     Deadline deadline = Deadline.after(MAX_DRAIN_WAIT);
     while (sessionCount() > 0 && !deadline.passed()) {
       LockSupport.parkNanos(DRAIN_CHECK_INTERVAL.toNanos());

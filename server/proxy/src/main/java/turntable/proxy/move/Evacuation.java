@@ -4,13 +4,16 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Member;
 import turntable.net.Deadline;
 import turntable.proxy.session.Services;
+import turntable.proxy.session.Session;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.wire.Listener;
 
@@ -50,20 +53,43 @@ public record Evacuation(Services services, Listener listener, Departures depart
     awaitEngines();
   }
 
-  /** Moves the sessions that need nothing of this process afterwards, as far as they go in time. */
-  public void toNeighbours(Duration patience, Consumer<String> waitingFor) {
+  /**
+   * Moves the sessions that need nothing of this process afterwards. One whose offers fail gets
+   * {@code patience}, and is then sent away with the rest. An open transaction may take any time.
+   */
+  public void toNeighbours(
+      Duration patience, Consumer<Predicate<Session>> sendAway, Consumer<String> waitingFor) {
     if (Neighbours.of(services).isEmpty()) {
       return;
     }
-    Supplier<Optional<Member>> any = () -> Neighbours.any(services);
-    askInTurn(free(), any);
-    for (Deadline end = Deadline.after(patience);
-        !end.passed() && !free().isEmpty() && any.get().isPresent(); ) {
-      waitingFor.accept(describeRest());
-      LockSupport.parkNanos(LOOK_EVERY.toNanos());
-      askAgain(free(), any);
+    askInTurn(free(), this::anyNeighbour);
+    Deadline end = Deadline.after(patience);
+    keepAsking(() -> end.passed() ? List.of() : free(), waitingFor);
+    Set<Session> untried = untried().stream().map(Resident::session).collect(Collectors.toSet());
+    if (!untried.isEmpty()) {
+      sendAway.accept(session -> !untried.contains(session));
+      keepAsking(this::untried, waitingFor);
     }
     awaitEngines();
+  }
+
+  private void keepAsking(Supplier<List<Resident>> residents, Consumer<String> waitingFor) {
+    while (!residents.get().isEmpty() && anyNeighbour().isPresent()) {
+      waitingFor.accept(describeRest());
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+      askAgain(residents.get(), this::anyNeighbour);
+    }
+  }
+
+  private Optional<Member> anyNeighbour() {
+    return Neighbours.any(services);
+  }
+
+  /** Those that have had no chance to move yet. */
+  private List<Resident> untried() {
+    return free().stream()
+        .filter(each -> departures.setbackOf(each.session().processId()).isEmpty())
+        .toList();
   }
 
   private List<Resident> free() {

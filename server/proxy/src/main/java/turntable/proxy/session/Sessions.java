@@ -85,15 +85,15 @@ public final class Sessions {
   }
 
   /**
-   * Admits no more sessions, and has each end once it is outside a transaction. Sessions are asked
-   * {@code gap} apart.
+   * Admits no more sessions, and has each of those chosen end once it is outside a transaction.
+   * They are asked {@code gap} apart.
    */
-  public void endGradually(Duration gap) {
+  public void endGradually(Predicate<Session> chosen, Duration gap) {
     synchronized (this) {
       stopping = true;
     }
     long due = System.nanoTime();
-    for (Session session : byProcessId.values()) {
+    for (Session session : byProcessId.values().stream().filter(chosen).toList()) {
       session.endWhenIdle();
       due += gap.toNanos();
       LockSupport.parkNanos(due - System.nanoTime());

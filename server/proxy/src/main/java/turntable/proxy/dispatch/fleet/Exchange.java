@@ -78,6 +78,7 @@ public final class Exchange {
   private volatile boolean cancelSent;
   private Consumer<Reply.Drew> draws = _ -> {};
   private Function<Supplier<Exchange>, Exchange> fetching = Supplier::get;
+  private boolean fetchesTracked;
   private BooleanSupplier lastChance = () -> false;
   private int overdueSlices;
   private int cancelledSlices;
@@ -145,6 +146,12 @@ public final class Exchange {
   /** Has the next fetch started by way of {@code wrapper}. */
   public void fetchThrough(Function<Supplier<Exchange>, Exchange> wrapper) {
     fetching = wrapper;
+    fetchesTracked = true;
+  }
+
+  /** Whether its node is about to stop, and its rows may be fetched before the client asks. */
+  boolean isWorthDraining() {
+    return !fetchesTracked && links.catalog().fleet().standsAside(node);
   }
 
   /** While no other node could take the request over, a silent one is given much longer. */
