@@ -52,6 +52,6 @@ The second, on 2576a1d4, took 882 s and failed one test: `CarriedStateTest` had 
 
 - Of the shared cases, 39 ran and held: the console's, those of the dashboards' bugs, and the older ones on paths and pieces. The two on dead members held before the last change to recoveries.
 - The whole replay, the demo and the full 40,000 tables were not run.
-- No second reader checked the test edits of d4506ed4, which expect a restarted majority to wait.
+- The test edits of d4506ed4 expect a restarted majority to wait. A second reader checked them later, and found that only `AbsenceTest` is sure to cover that case.
 - A second reader judged that tests in virtual time no longer count computation against their limits, and that `RenameRacesTest` no longer commits two rivals, as proxies of a4f7e0ac still can.
 - `reference/cases.txt` lacks the newest cases, so they need PostgreSQL 15.20 itself.

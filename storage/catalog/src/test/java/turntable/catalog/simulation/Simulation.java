@@ -192,7 +192,7 @@ final class Simulation {
       world.runFor(Duration.ofMillis(world.random.nextInt(1500)));
     }
     world.runFor(Duration.ofSeconds(3));
-    // A majority that restarts waits for the dead too, which the storms cover.
+    // A majority that restarts waits for the dead too, as AbsenceTest shows.
     int mayRestart = group.size() == size ? size : size / 2;
     if (world.oneIn(2)) {
       group.getFirst().loseData();
