@@ -13,7 +13,7 @@ Found by: a model tester of the promises, as refusals during `restart`.
 
 **Cost.** More pieces wait without holding their earlier locks. One that was sent back can pass a younger request at its second row, where PostgreSQL would have it wait. Two messages have a new field, which an earlier engine ignores.
 
-**Open** as `write-behind-piece`: that next waiter. To keep it out, the row would have to stand idle until the first write's proxy has asked again, which was not tried.
-`ClusterSimulationTest.aWriteThatIsSentBackWithAPieceKeepsItsPlace` shows it.
+That next waiter was later kept out too. A write that has built on a rejected commit [reserves its row](../transactions/piece-order.md) until it is back.
+Other writes that are sent back do not, as many never ask for the row again. `ClusterSimulationTest.aWriteThatIsSentBackWithAPieceKeepsItsPlace` shows it.
 
 **Test.** The last two scenarios of `ClusterSimulationTest.aSlowQueueStarvesNoPieceAndWastesNoTurn` got `40001` before.

@@ -8,6 +8,12 @@ import turntable.engineapi.Reply;
 
 /** One request's time in queues for locks and memory. Safe for several threads. */
 public final class Queueing {
+  /** Keeps a place in a queue for the request's next attempt. */
+  public interface PlaceKeeper {
+    /** With {@code reserves}, those behind it wait until that has come. */
+    void keep(boolean reserves);
+  }
+
   /** The proxy need not hear of less. */
   private static final long WORTH_TELLING_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -18,7 +24,7 @@ public final class Queueing {
   private long endedNanos;
   private long excusedNanos;
   private long statementTime;
-  private final List<Runnable> ifSentBack = new ArrayList<>(0);
+  private final List<PlaceKeeper> ifSentBack = new ArrayList<>(0);
 
   public synchronized void setStatementTime(long time) {
     statementTime = time;
@@ -28,17 +34,26 @@ public final class Queueing {
     return statementTime;
   }
 
-  /** The action keeps a place in a queue for the request's next attempt. */
-  public synchronized void ifSentBack(Runnable action) {
+  public synchronized void ifSentBack(PlaceKeeper action) {
     ifSentBack.add(action);
   }
 
   public void noteSentBack() {
-    List<Runnable> actions;
+    keepPlaces(false);
+  }
+
+  /** For one that has had its turn, but built on another's commit that was then rejected. */
+  public void noteTurnSpoilt() {
+    keepPlaces(true);
+  }
+
+  private void keepPlaces(boolean reserves) {
+    List<PlaceKeeper> actions;
     synchronized (this) {
       actions = List.copyOf(ifSentBack);
+      ifSentBack.clear();
     }
-    actions.forEach(Runnable::run);
+    actions.forEach(action -> action.keep(reserves));
   }
 
   public synchronized void begin() {

@@ -198,6 +198,9 @@ final class LockedChange {
         ended -> {
           // As a task, so that the reply leaves first.
           own.execute(head::settleSoon);
+          if (ended instanceof Outcome.Rejected lost && lost.reason() == Outcome.Reason.ORDER) {
+            run.job().queueing().noteTurnSpoilt();
+          }
           return switch (ended) {
             case Outcome.Committed _ -> answer;
             case Outcome.Rejected(var reason, var _) when reason == Outcome.Reason.NO_ROOM ->

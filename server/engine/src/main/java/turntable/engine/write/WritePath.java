@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.apply.KeyLog;
 import turntable.engine.write.apply.LockedRows;
@@ -65,6 +66,11 @@ abstract sealed class WritePath permits KeyedPath, SnapshotPath {
     try (memory;
         KeyLog log = run.keyLog()) {
       return log.watches() ? start().thenApply(this::withKeyReports) : start();
+    } catch (AgainException again) {
+      if (again.isSpoilt()) {
+        run.job().queueing().noteTurnSpoilt();
+      }
+      throw again;
     }
   }
 

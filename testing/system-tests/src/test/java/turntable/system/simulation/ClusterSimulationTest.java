@@ -288,21 +288,18 @@ class ClusterSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "piece-order", withExceptions = KnownIssue.class)
   void aPieceThatTurnsToSingleStatementsKeepsItsPlace() throws Exception {
-    List<String> report = simulate(PieceOrder.class, 0, 1);
-    KnownIssue.shownBy(() -> assertThat(report).doesNotContain("on its way back: 21"));
-    assertThat(report).containsExactly("on its way back: 12");
+    assertThat(simulate(PieceOrder.class, 0, 4))
+        .containsExactly("on its way back: 12", "freed under its batch: 12", "through a flip: 123");
   }
 
   @Test
-  @ExpectedToFail(value = "write-behind-piece", withExceptions = KnownIssue.class)
   void aWriteThatIsSentBackWithAPieceKeepsItsPlace() throws Exception {
-    List<String> report = simulate(LostTurns.class, 0, 1, "keyed");
+    List<String> report = simulate(LostTurns.class, 0, 4, "keyed");
     assertThat(report).hasSize(2).startsWith("no flip: 123");
     assertThat(report.getLast().replace("a flip: ", "").split(" \\| ", -1))
         .isSubsetOf("123", "132", "213", "231", "312", "321");
-    KnownIssue.shownBy(() -> assertThat(report.getLast()).doesNotContainPattern("31?2"));
+    assertThat(report.getLast()).doesNotContainPattern("31?2");
   }
 
   @Test

@@ -26,7 +26,7 @@ record Link(
    */
   void awaitCommit() {
     if (!(outcome.join() instanceof Outcome.Committed)) {
-      throw AgainException.overtaken();
+      throw AgainException.spoilt();
     }
   }
 }

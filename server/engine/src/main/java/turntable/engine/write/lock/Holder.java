@@ -59,6 +59,9 @@ public final class Holder {
   /** When those pieces first met the lock that it waits for. */
   private volatile OptionalLong waitingSince = OptionalLong.empty();
 
+  /** If it only keeps a row for a request that is to come back, since when that has waited. */
+  OptionalLong reservedSince = OptionalLong.empty();
+
   private long keptBytes;
 
   /** When it came, or last stopped waiting for a lock here. */

@@ -3,6 +3,7 @@ package turntable.engine.write.lock;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -183,7 +184,7 @@ final class Lock {
     }
     int blocked = 0;
     for (Hold hold = first; hold != null; hold = hold.next) {
-      if (hold.holder != holder && hold.mode.blocks(mode)) {
+      if (keepsOff(hold, holder, mode)) {
         return hold;
       }
       blocked |= hold.mode.blocked();
@@ -192,11 +193,24 @@ final class Lock {
     return null;
   }
 
+  private boolean keepsOff(Hold hold, Holder holder, LockMode mode) {
+    if (hold.holder == holder || !hold.mode.blocks(mode)) {
+      return false;
+    }
+    OptionalLong reserved = hold.holder.reservedSince;
+    return reserved.isEmpty() || !cameBefore(holder, reserved.getAsLong());
+  }
+
+  private boolean cameBefore(Holder holder, long nanoTime) {
+    return blockedBy(holder) != 0
+        || waiters.stream().anyMatch(each -> each.holder() == holder && each.since - nanoTime <= 0);
+  }
+
   /** As {@link #obstacle}, but the one that was granted first. */
   @Nullable Hold oldestObstacle(Holder holder, LockMode mode) {
     Hold oldest = null;
     for (Hold hold = first; hold != null; hold = hold.next) {
-      if (hold.holder != holder && hold.mode.blocks(mode)) {
+      if (keepsOff(hold, holder, mode)) {
         oldest = hold;
       }
     }
@@ -213,11 +227,11 @@ final class Lock {
     return false;
   }
 
-  /** The transactions whose holds keep the holder from this mode. */
+  /** The transactions whose holds keep the holder from this mode. A reservation is none. */
   List<Holder> blockers(Holder holder, LockMode mode) {
     List<Holder> blockers = new ArrayList<>(1);
     for (Hold hold = first; hold != null; hold = hold.next) {
-      if (hold.holder != holder && hold.mode.blocks(mode)) {
+      if (keepsOff(hold, holder, mode) && hold.holder.reservedSince.isEmpty()) {
         blockers.add(hold.holder);
       }
     }
@@ -353,7 +367,7 @@ final class Lock {
     }
   }
 
-  private void admit() {
+  void admit() {
     int blockedByEarlier = 0;
     int blockedByAdmitted = 0;
     for (Iterator<Waiter> queue = waiters.iterator(); queue.hasNext(); ) {

@@ -2,12 +2,14 @@ package turntable.engine.write.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -27,6 +29,7 @@ import turntable.engineapi.RevokedLocks;
 import turntable.engineapi.StagedPart;
 import turntable.net.Address;
 import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
 
 /**
  * One table's locks, on the table and on keys, and the tenure that they are granted under. Its
@@ -42,6 +45,9 @@ public final class Locks {
     /** How a covered key is locked. */
     LockMode modeAt(RowKey key);
   }
+
+  /** A row stands idle for a request that was sent back, so that gets a few slow trips at most. */
+  private static final Duration RESERVED_FOR = TimeLimits.SILENCE.dividedBy(2);
 
   /** Not a monitor, where virtual threads would pile up behind a holder that lost its core. */
   final BriefLock guard = new BriefLock();
@@ -155,8 +161,33 @@ public final class Locks {
   /** See {@link Seniority}. */
   public void noteWaited(int session, @Nullable RowKey key, long since) {
     try (var _ = guard.hold()) {
-      seniority.note(session, _ -> true, key, since);
+      var _ = seniority.note(session, _ -> true, key, since);
     }
+  }
+
+  /** As {@link #noteWaited}, and no later request gets the row while the session is on its way. */
+  public void reserve(int session, Address proxy, RowKey key, LockMode mode, long since) {
+    try (var _ = guard.hold()) {
+      reserveUntil(seniority.note(session, _ -> true, key, since), proxy, key, mode, since);
+    }
+  }
+
+  private void reserveUntil(
+      CompletableFuture<Void> back, Address proxy, RowKey key, LockMode mode, long since) {
+    Holder keeper = new Holder(0, proxy);
+    keeper.borrow();
+    keeper.reservedSince = OptionalLong.of(since);
+    keys.computeIfAbsent(key, Lock::new).grant(keeper, withoutChange(mode), 0);
+    Thread.startVirtualThread(() -> {
+      Futures.awaitFor(back, RESERVED_FOR.toNanos());
+      release(keeper, 0, 0);
+    });
+  }
+
+  private static LockMode withoutChange(LockMode mode) {
+    return mode == LockMode.CHANGE
+        ? LockMode.FOR_NO_KEY_UPDATE
+        : mode == LockMode.CHANGE_KEY ? LockMode.FOR_UPDATE : mode;
   }
 
   public long lockedUntil() {
@@ -299,25 +330,34 @@ public final class Locks {
             return false;
           }
           waiting.requirePatienceFor(lock.expectedWaitNanos(step));
-          waiter =
-              new Lock.Waiter(
-                  holder,
-                  mode,
-                  step,
-                  inTurn,
-                  seniority.take(waiting, key),
-                  waiting,
-                  new CompletableFuture<>());
-          lock.enqueue(waiter);
+          waiter = enqueue(lock, holder, mode, step, inTurn, waiting);
           holder.waits.add(waiter.granted());
           holder.session = waiting.session();
           places.take(waiting.session(), key, mode);
+          if (key != null && lock.obstacle(holder, mode) == null) {
+            // Only later requests have reserved the row.
+            lock.admit();
+          }
           break;
         }
       }
     }
     awaitTurn(lock, waiter, waiting);
     return true;
+  }
+
+  private Lock.Waiter enqueue(
+      Lock lock, Holder holder, LockMode mode, int step, boolean inTurn, Waiting waiting) {
+    return seniority.rejoin(
+        waiting,
+        lock.key,
+        since -> {
+          Lock.Waiter waiter =
+              new Lock.Waiter(
+                  holder, mode, step, inTurn, since, waiting, new CompletableFuture<>());
+          lock.enqueue(waiter);
+          return waiter;
+        });
   }
 
   /** What keeps a request for a key behind those who came earlier and stand in no queue, if any. */
@@ -355,10 +395,17 @@ public final class Locks {
   private void awaitTurn(Lock lock, Lock.Waiter waiter, Waiting waiting) {
     Holder holder = waiter.holder();
     if (lock.key != null && waiting.session() != 0) {
-      waiting.ifSentBack(() -> {
+      waiting.ifSentBack(reserves -> {
         try (var _ = guard.hold()) {
-          seniority.note(
-              waiting.session(), time -> time == waiting.statementTime(), lock.key, waiter.since());
+          CompletableFuture<Void> back =
+              seniority.note(
+                  waiting.session(),
+                  time -> time == waiting.statementTime(),
+                  lock.key,
+                  waiter.since());
+          if (reserves) {
+            reserveUntil(back, holder.caller, lock.key, waiter.mode(), waiter.since());
+          }
         }
       });
     }

@@ -1,7 +1,11 @@
 package turntable.engine.write.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.rows.RowKey;
@@ -15,26 +19,33 @@ import turntable.net.TimeLimits;
 final class Seniority {
   private record Claim(int session, @Nullable RowKey key) {}
 
-  private record Standing(long since, LongPredicate isForStatement, Deadline until) {}
+  private record Standing(
+      long since, LongPredicate isForStatement, Deadline until, CompletableFuture<Void> back) {}
 
   /** The oldest is first. */
   private final SequencedMap<Claim, Standing> standings = new LinkedHashMap<>(0);
 
-  /** {@code nanoTime} is when its wait began. */
-  void note(int session, LongPredicate isForStatement, @Nullable RowKey key, long nanoTime) {
+  /** {@code nanoTime} is when its wait began. The result is done once it stands there again. */
+  CompletableFuture<Void> note(
+      int session, LongPredicate isForStatement, @Nullable RowKey key, long nanoTime) {
     expire();
+    CompletableFuture<Void> back = new CompletableFuture<>();
     standings.putLast(
         new Claim(session, key),
-        new Standing(nanoTime, isForStatement, Deadline.after(TimeLimits.SILENCE)));
+        new Standing(nanoTime, isForStatement, Deadline.after(TimeLimits.SILENCE), back));
+    return back;
   }
 
-  /** Since when a request that now joins a queue has been waiting. */
-  long take(Waiting waiting, @Nullable RowKey key) {
+  /** Has a request join a queue, with the time since when it has been waiting. */
+  <T> T rejoin(Waiting waiting, @Nullable RowKey key, LongFunction<T> join) {
     expire();
     Standing standing = standings.remove(new Claim(waiting.session(), key));
-    return standing != null && standing.isForStatement().test(waiting.statementTime())
-        ? standing.since()
-        : System.nanoTime();
+    boolean senior = standing != null && standing.isForStatement().test(waiting.statementTime());
+    T joined = join.apply(senior ? requireNonNull(standing).since() : System.nanoTime());
+    if (standing != null) {
+      standing.back().complete(null);
+    }
+    return joined;
   }
 
   private void expire() {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
+import turntable.engine.run.Queueing;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
@@ -61,7 +62,7 @@ public interface Waiting {
   }
 
   /** Runs the action if the request ends by asking its proxy to send it again. */
-  default void ifSentBack(Runnable action) {}
+  default void ifSentBack(Queueing.PlaceKeeper action) {}
 
   /** How much longer the request may stand in queues that are moving. */
   default long patienceNanos() {

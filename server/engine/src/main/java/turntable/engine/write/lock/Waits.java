@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
+import turntable.engine.run.Queueing;
 import turntable.engine.run.Services;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.WaitReports;
@@ -135,7 +136,7 @@ public final class Waits {
       }
 
       @Override
-      public void ifSentBack(Runnable action) {
+      public void ifSentBack(Queueing.PlaceKeeper action) {
         job.queueing().ifSentBack(action);
       }
 

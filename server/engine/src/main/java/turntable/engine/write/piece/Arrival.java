@@ -39,6 +39,9 @@ final class Arrival {
   /** When it first met each lock that it has waited for. */
   private final Map<Need, Long> waitedFor = new HashMap<>(0);
 
+  /** Its place in its lane, which it keeps while it waits. */
+  long number;
+
   private int waits;
   private boolean foretold;
 

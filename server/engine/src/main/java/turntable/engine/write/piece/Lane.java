@@ -2,11 +2,16 @@ package turntable.engine.write.piece;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +34,14 @@ final class Lane {
 
   private final PieceContext context;
   private final Consumer<Lane> onIdle;
-  private final Deque<Arrival> queue = new ArrayDeque<>();
+  private final Queue<Arrival> queue =
+      new PriorityQueue<>(Comparator.comparingLong(piece -> piece.number));
   private final Map<List<Need>, SharedWait> waits = new HashMap<>(0);
 
   /** The locks that waits have got since the last batch began. */
   private final Deque<Loan> granted = new ArrayDeque<>(0);
 
+  private long arrivals;
   private boolean running;
   private boolean closed;
   private volatile boolean waitsForStorage;
@@ -50,6 +57,7 @@ final class Lane {
       if (closed) {
         return false;
       }
+      piece.number = arrivals++;
       queue.add(piece);
     }
     wake();
@@ -76,6 +84,7 @@ final class Lane {
       List<Arrival> batch = new ArrayList<>();
       List<Loan> loans;
       Address partner;
+      Set<Need> barred = new HashSet<>(0);
       synchronized (this) {
         loans = List.copyOf(granted);
         granted.clear();
@@ -89,13 +98,15 @@ final class Lane {
         }
         partner =
             loans.isEmpty()
-                ? queue.getFirst().piece().partner()
+                ? queue.element().piece().partner()
                 : loans.getFirst().partner().address();
-        queue.removeIf(
-            piece ->
-                batch.size() < MAX_BATCH
-                    && Objects.equals(piece.piece().partner(), partner)
-                    && batch.add(piece));
+        List<Arrival> others = new ArrayList<>(0);
+        while (batch.size() < MAX_BATCH && !queue.isEmpty()) {
+          Arrival piece = queue.remove();
+          (Objects.equals(piece.piece().partner(), partner) ? batch : others).add(piece);
+        }
+        queue.addAll(others);
+        waits.values().forEach(wait -> barred.add(wait.awaited()));
       }
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
@@ -104,16 +115,17 @@ final class Lane {
             && loans.isEmpty()
             && !waitsForStorage
             && batch.size() > SlicedBatch.SLICE) {
-          SlicedBatch sliced = new SlicedBatch(context);
+          Loan first = barring(new Loan(context, null), barred);
+          SlicedBatch sliced = new SlicedBatch(context, first);
           sliced.play(batch, this::setAside);
           waitsForStorage = sliced.waitedForStorage();
           if (batch.isEmpty()) {
             continue;
           }
+          barred.addAll(first.barred());
         }
-        WholeBatch whole =
-            new WholeBatch(
-                context, loans.isEmpty() ? new Loan(context, partner) : loans.getFirst(), batch);
+        Loan loan = loans.isEmpty() ? new Loan(context, partner) : loans.getFirst();
+        WholeBatch whole = new WholeBatch(context, barring(loan, barred), batch);
         whole.play().forEach(this::setAside);
         waitsForStorage = whole.waitedForStorage();
       } catch (RuntimeException | Error failure) {
@@ -124,11 +136,21 @@ final class Lane {
     }
   }
 
+  private static Loan barring(Loan loan, Set<Need> needs) {
+    loan.barred().addAll(needs);
+    loan.barred().removeAll(loan.awaited());
+    return loan;
+  }
+
   private synchronized void setAside(PieceRun blocked) {
     Arrival piece = blocked.arrival();
     List<Need> path = piece.pathPast(blocked.needs());
     if (path.isEmpty()) {
       piece.sendBack(Reply.Why.WOULD_WAIT);
+      return;
+    }
+    if (granted.stream().anyMatch(loan -> loan.awaited().contains(path.getLast()))) {
+      queue.add(piece);
       return;
     }
     SharedWait wait = waits.get(path);
@@ -149,7 +171,7 @@ final class Lane {
     synchronized (this) {
       waits.remove(wait.path(), wait);
       members = wait.dismiss();
-      members.reversed().forEach(queue::addFirst);
+      queue.addAll(members);
       if (loan != null && !members.isEmpty()) {
         granted.add(loan);
       }

@@ -1,7 +1,9 @@
 package turntable.engine.write.piece;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Job;
@@ -37,6 +39,12 @@ final class Loan {
   private final Partner partner;
   private final Map<TableWriter, BorrowedTable> tables = new ConcurrentHashMap<>(4);
 
+  /** The locks that it has got by waiting. */
+  private final Set<Need> awaited = new HashSet<>(0);
+
+  /** Those that an earlier piece waits for. A later one must not get them if they come free. */
+  private final Set<Need> barred = new HashSet<>(0);
+
   private Reach reach = Reach.ALL;
 
   Loan(PieceContext context, @Nullable Address partner) {
@@ -65,6 +73,14 @@ final class Loan {
 
   boolean hasDrawn() {
     return reach == Reach.NEW_KEYS;
+  }
+
+  Set<Need> awaited() {
+    return awaited;
+  }
+
+  Set<Need> barred() {
+    return barred;
   }
 
   long id() {

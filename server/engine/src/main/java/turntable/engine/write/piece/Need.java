@@ -3,6 +3,7 @@ package turntable.engine.write.piece;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Job;
 import turntable.engine.write.lock.LockedKeys;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.table.TableWriter;
@@ -27,6 +28,15 @@ sealed interface Need {
     @Override
     public long tableId() {
       return writer.tableId();
+    }
+
+    /** Keeps a piece's place for its single statements. */
+    void reserve(Job piece, long since) {
+      if (key == null) {
+        writer.locks().noteWaited(piece.terms().session(), null, since);
+      } else {
+        writer.locks().reserve(piece.terms().session(), piece.caller(), key, mode, since);
+      }
     }
 
     Partnership.Lock at(int position) {

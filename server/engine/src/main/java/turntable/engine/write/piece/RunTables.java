@@ -50,8 +50,10 @@ final class RunTables {
   }
 
   void lock(int position, PieceTable table, @Nullable RowKey key, LockMode mode) {
-    wanted.add(new Wanted(position, new Need.Here(table.writer(), key, mode)));
-    if (!table.tryLock(key, mode)) {
+    Need.Here need = new Need.Here(table.writer(), key, mode);
+    wanted.add(new Wanted(position, need));
+    if ((!loan.barred().isEmpty() && loan.barred().contains(need)) || !table.tryLock(key, mode)) {
+      loan.barred().add(need);
       throw new BlockedException();
     }
   }

@@ -89,6 +89,10 @@ final class SharedWait {
     return path;
   }
 
+  Need awaited() {
+    return awaited;
+  }
+
   /** False if it is too late, or the piece would pass others who wait, or lose its own place. */
   synchronized boolean join(Arrival piece) {
     Need need = awaited;
@@ -141,6 +145,7 @@ final class SharedWait {
           case Need.Here here ->
               await(here, loan, context.waits().unlisted(job, holdsOthers, waited));
         }
+        loan.awaited().add(need);
         holdsOthers = true;
       }
       return loan;
@@ -215,7 +220,9 @@ final class SharedWait {
       return;
     }
     try {
-      if (timed || !(piece.hasLostItsTurn() || isCrowded())) {
+      if (!piece.hasLostItsTurn() && !isCrowded()) {
+        disband();
+      } else if (timed) {
         if (awaited instanceof Need.Here need) {
           need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), began);
         }
@@ -225,6 +232,21 @@ final class SharedWait {
     } catch (RuntimeException reason) {
       if (leave(piece)) {
         piece.reply().completeExceptionally(reason);
+      }
+    }
+  }
+
+  /** They go on statement by statement, and the row is kept for them in their order. */
+  private synchronized void disband() {
+    long place = requireNonNull(since.get(awaited));
+    for (Arrival piece : List.copyOf(members.keySet())) {
+      if (!piece.hasLostItsTurn()) {
+        if (awaited instanceof Need.Here need) {
+          place = Math.max(place + 1, piece.waitingSince(need));
+          need.reserve(piece.job(), place);
+        }
+        var _ = leave(piece);
+        piece.sendBack(Reply.Why.WOULD_WAIT);
       }
     }
   }
@@ -243,9 +265,11 @@ final class SharedWait {
 
   /** False if the piece has been dismissed meanwhile, and so may be running. */
   private synchronized boolean leave(Arrival piece) {
-    if (members.remove(piece) == null) {
+    CompletableFuture<Void> dismissed = members.remove(piece);
+    if (dismissed == null) {
       return false;
     }
+    dismissed.complete(null);
     sessions.remove(piece.job().terms().session());
     over = members.isEmpty();
     if (over) {

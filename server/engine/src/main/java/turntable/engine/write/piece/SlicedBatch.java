@@ -28,8 +28,8 @@ final class SlicedBatch {
 
   private boolean waitedForStorage;
 
-  SlicedBatch(PieceContext context) {
-    this.batch = new BatchRuns(context, new Loan(context, null));
+  SlicedBatch(PieceContext context, Loan loan) {
+    this.batch = new BatchRuns(context, loan);
     this.commits = new Commits(context.services(), batch.loan(), batch.serials());
   }
 
