@@ -10,6 +10,7 @@ of bug reports, and codes such as `M1` name performance targets.
 
 - [Admit before parsing](decisions/admission.md)
 - [A failed statement gives its sequence values back](decisions/giving-values-back.md)
+- [Failed steps and random errors are retraced on the same values](decisions/retracing-steps.md)
 - [One statement, one meaning](decisions/one-meaning.md)
 - [Placing blobs on hundreds of nodes](decisions/blob-placement.md)
 - [Loading and unloading many rows](decisions/bulk-transfer.md)

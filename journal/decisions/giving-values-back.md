@@ -22,9 +22,7 @@ So an engine only reports what it did not need, and the proxy gives it back once
 
 **What remains.** If another session has drawn meanwhile, the values leave a gap. To give them out later would break their order. They were drawn before the failure was known, so only the first option could prevent it.
 
-A write in `WITH` that has ended keeps its values too, if the write that reads it then fails. With nine rows and a bad third one, it has drawn nine where PostgreSQL draws three. Only writes that [take turns](../bugs/statements/draws-by-step.md) stop in time.
-It is the known issue `kept-draws`. Giving every such write turns was [tried, and was too slow](../bugs/statements/with-turns.md). Two other cures were not built. Running the whole statement again by turns takes round trips for each row, so a large one would need minutes to fail.
-Counting from the reader's bad row works only if it maps rows one to one, and needs each engine to report that row and the whole range that it drew.
+Writes in `WITH`, and errors that depend on `random()`, [came later](retracing-steps.md).
 
 ## Which values
 

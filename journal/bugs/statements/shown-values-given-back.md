@@ -10,7 +10,7 @@ In the second, the run that finds how far PostgreSQL would have drawn failed at 
 
 That alone would have left a gap for every table with a random UUID, since that is in the detail. So an insert now notes its bad row, and needs no second run if it draws once for each row.
 
-**What remains.** Any other statement whose second run fails differently keeps all its values. It is part of `kept-draws`.
+Any other statement kept all its values if its second run failed differently, until that run was [given the same random values](../../decisions/retracing-steps.md).
 
 **Wrong guess.** A loop that draws between the rows of its own query seemed able to have those values given back, since the query puts back by count. Its test passed, as such a query draws row by row.
 

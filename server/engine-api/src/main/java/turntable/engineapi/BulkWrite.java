@@ -3,6 +3,7 @@ package turntable.engineapi;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.type.ChanceLog;
 
 /** Applies a large draft. It always comes back staged, so there is never an outcome to ask for. */
 public record BulkWrite(
@@ -12,7 +13,8 @@ public record BulkWrite(
     boolean overtaken,
     Draft.Large input,
     Progress progress,
-    List<Reply.Spare> spare)
+    List<Reply.Spare> spare,
+    List<ChanceLog.Entry> chances)
     implements SnapshotWrite {
   /**
    * What earlier attempts have done of a spooled draft.

@@ -38,7 +38,8 @@ public record Call(
     List<Call.Table> tables,
     List<Reply.LastValue> drawn,
     long textId,
-    @Nullable IntervalStyle intervalStyle) {
+    @Nullable IntervalStyle intervalStyle,
+    @Nullable Retrace retrace) {
 
   public Table table(long id) {
     return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();

@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.util.List;
+import turntable.sql.type.ChanceLog;
 
 /**
  * Any write at a snapshot starts as this. If its rows prove too many for a message, the writer
@@ -16,5 +17,6 @@ public record GeneralWrite(
     Input.InMessage input,
     Ending ending,
     List<Reply.Spare> spare,
-    boolean foretells)
+    boolean foretells,
+    List<ChanceLog.Entry> chances)
     implements SnapshotWrite {}

@@ -157,8 +157,14 @@ public sealed interface Reply {
    *     {@link Drafted}, those that the draft has.
    * @param unused what it drew for rows after one that failed. Only the proxy may give that back,
    *     since it would send the same draft or spare values again if this reply were lost.
+   * @param trail with {@link Drafted}, and with the last reply to {@link Retrace.Later}
    */
-  record Drew(List<LastValue> values, Reply reply, List<Spare> spare, List<DrawLog.Run> unused)
+  record Drew(
+      List<LastValue> values,
+      Reply reply,
+      List<Spare> spare,
+      List<DrawLog.Run> unused,
+      Retrace.@Nullable Trail trail)
       implements Reply {}
 
   /** Values that a write drew before it locked any row. */

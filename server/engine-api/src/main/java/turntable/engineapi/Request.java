@@ -77,7 +77,9 @@ public record Request(
     /** For EXPLAIN. In place of rows, the reply's bytes are {@link EngineProtocol.IndexUses}. */
     EXPLAIN,
     /** Likewise, with one {@link BatchProtocol.Choice}. */
-    EXPLAIN_BATCH
+    EXPLAIN_BATCH,
+    /** For {@link Retrace.Now}, also of a write. The bytes are one {@link Retrace.Tally}. */
+    RETRACE
   }
 
   /** Runs a write or a locking read. */

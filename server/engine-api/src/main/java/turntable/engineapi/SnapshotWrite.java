@@ -2,6 +2,7 @@ package turntable.engineapi;
 
 import java.util.List;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.ChanceLog;
 
 /** A write that reads a snapshot, and keeps it through all its attempts. */
 public sealed interface SnapshotWrite extends Request.Write permits GeneralWrite, BulkWrite {
@@ -15,6 +16,9 @@ public sealed interface SnapshotWrite extends Request.Write permits GeneralWrite
 
   /** What an attempt without effect has drawn, or else what its draft has. */
   List<Reply.Spare> spare();
+
+  /** Those of the attempt that made its draft. */
+  List<ChanceLog.Entry> chances();
 
   /** Whether the committed table has the indexes that the plan has. */
   sealed interface Indexes {

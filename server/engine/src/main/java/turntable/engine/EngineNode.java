@@ -20,6 +20,7 @@ import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.QueryEngine;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
+import turntable.engine.write.RetracedStep;
 import turntable.engine.write.Writer;
 import turntable.engine.write.apply.Preview;
 import turntable.engine.write.piece.GuestBatches;
@@ -37,6 +38,7 @@ import turntable.engineapi.Piece;
 import turntable.engineapi.RanPlans;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Retrace;
 import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.SnapshotWrite;
 import turntable.engineapi.StagedPart;
@@ -169,15 +171,12 @@ public final class EngineNode implements AutoCloseable {
         sent -> finish(PendingFinish.CODEC.fromBytes(sent.note()).after(sent.outcome())));
     transport.serveBlocking(
         EngineProtocol.WARM,
-        silently(
-            warm -> {
-              warm.tables()
-                  .forEach(
-                      table ->
-                          tables.warm(
-                              table.id(), warm.position(), (Definition.Table) table.definition()));
-              transactions.writers().expectTables();
-            }));
+        silently(warm -> {
+          warm.tables()
+              .forEach(table ->
+                  tables.warm(table.id(), warm.position(), (Definition.Table) table.definition()));
+          transactions.writers().expectTables();
+        }));
     IndexService.serve(transport, tables);
     transport.serveBlocking(
         EngineProtocol.HISTORY,
@@ -270,10 +269,15 @@ public final class EngineNode implements AutoCloseable {
       case Request.Read(Call call, Request.Purpose purpose)
           when purpose == Request.Purpose.SAMPLE ->
           costs
-              .sample(
-                  () ->
-                      job.memory().computing(() -> Preview.of(new Execution(services, job, call))))
+              .sample(() ->
+                  job.memory().computing(() -> Preview.of(new Execution(services, job, call))))
               .thenApply(sample -> new Reply.Rows(Sample.CODEC.toBytes(sample), 1, false));
+      case Request.Read(Call call, Request.Purpose _)
+          when call.retrace() instanceof Retrace.Now wanted -> {
+        Retrace.Tally tally = RetracedStep.of(new Execution(services, job, call), wanted);
+        yield CompletableFuture.completedFuture(
+            new Reply.Rows(Retrace.Tally.CODEC.toBytes(tally), 1, false));
+      }
       case Request.Read(Call call, Request.Purpose _) when call.isEarly() ->
           CompletableFuture.completedFuture(readEarly(new Execution(services, job, call)));
       case Request.Read(Call call, Request.Purpose purpose) -> {

@@ -75,7 +75,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             call.tables(),
             call.drawn(),
             call.textId(),
-            call.intervalStyle())
+            call.intervalStyle(),
+            call.retrace())
         : call;
   }
 
@@ -100,8 +101,10 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               var input,
               var ending,
               var spare,
-              var foretells) ->
-          new GeneralWrite(wrong, mode, indexes, overtaken, input, ending, spare, foretells);
+              var foretells,
+              var chances) ->
+          new GeneralWrite(
+              wrong, mode, indexes, overtaken, input, ending, spare, foretells, chances);
       case BulkWrite(
               var _,
               var mode,
@@ -109,8 +112,9 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               var overtaken,
               var input,
               var progress,
-              var spare) ->
-          new BulkWrite(wrong, mode, indexes, overtaken, input, progress, spare);
+              var spare,
+              var chances) ->
+          new BulkWrite(wrong, mode, indexes, overtaken, input, progress, spare, chances);
     };
   }
 

@@ -21,6 +21,7 @@ import turntable.kernel.vector.VectorBuilder;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.ChancePlaces;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 
@@ -62,7 +63,10 @@ final class BoxedCall implements Evaluator {
   @Override
   public Vector evaluate(Rows rows, Run run) {
     Vector[] vectors = Evaluator.evaluateAll(arguments, rows, run);
-    if (!Pace.hasEffect(function, arguments.size()) || SequenceBlock.serves(function)) {
+    boolean taped =
+        ChancePlaces.isNumbered(function)
+            || (Pace.hasEffect(function, arguments.size()) && !SequenceBlock.serves(function));
+    if (!taped) {
       return apply(vectors, rows.size(), run);
     }
     return Tape.through(

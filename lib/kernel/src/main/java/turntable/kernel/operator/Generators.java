@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.CountedRows;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.runtime.Reservation;
@@ -60,7 +61,10 @@ public final class Generators {
       for (int i = 0; i < values.length; i++) {
         values[i] = arguments.get(i).value(run);
       }
-      Iterator<@Nullable Object[]> source = function.body().rows(values, run.environment());
+      Iterator<@Nullable Object[]> source =
+          values.length == 1 && values[0] instanceof CountedRows counted
+              ? counted.unnested()
+              : function.body().rows(values, run.environment());
       RowStream rows = new FunctionRows(run, source, types, function.columnTypes().size());
       if (source instanceof TableFunction.OnDemand open) {
         Run.Held closer = open::abandon;

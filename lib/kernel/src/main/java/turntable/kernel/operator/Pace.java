@@ -16,6 +16,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.plan.ChancePlaces;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
@@ -31,7 +32,7 @@ public enum Pace {
   FREE,
   /** One batch at a time, since a call has an effect or needs the session. */
   SERIAL,
-  /** Likewise, but the only effect is to draw from sequences, which can be replayed. */
+  /** Likewise, but it only draws from sequences or by chance, which can be replayed. */
   DRAWING,
   /** One row at a time, since effects must interleave, or end when the reader stops. */
   ROW_BY_ROW;
@@ -52,7 +53,10 @@ public enum Pace {
         || interfere(effects)) {
       return ROW_BY_ROW;
     }
-    return !effects.isEmpty() && areDraws(effects) ? DRAWING : SERIAL;
+    boolean replays =
+        !effects.isEmpty()
+            || calls.stream().anyMatch(call -> ChancePlaces.isNumbered(call.function()));
+    return replays && areDraws(effects) ? DRAWING : SERIAL;
   }
 
   private static boolean areDraws(List<Expr.Call> effects) {
@@ -94,6 +98,7 @@ public enum Pace {
 
   public static boolean hasEffect(ScalarFunction function, int arguments) {
     return function.runsEveryTime()
+        && !ChancePlaces.isNumbered(function)
         && (arguments > 0
             || function.body() instanceof ScalarFunction.ProxyBody
             || function.volatility() == ScalarFunction.Volatility.SESSION);

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,11 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.type.ChanceLog;
 import turntable.sql.type.DrawLog;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SequenceRef;
@@ -37,6 +38,7 @@ public final class RetracedRead implements BatchStream {
   }
 
   private final DrawLog log = new DrawLog();
+  private final ChanceLog chances;
   private final Environment environment;
   private final BatchStream rows;
   private final Function<Environment, BatchStream> singly;
@@ -53,6 +55,7 @@ public final class RetracedRead implements BatchStream {
       Function<Environment, BatchStream> singly,
       boolean drawsByPlace) {
     this.environment = environment;
+    this.chances = Objects.requireNonNullElseGet(environment.chances(), ChanceLog::new);
     this.singly = singly;
     this.drawsByPlace = drawsByPlace;
     this.rows = usual.apply(new Logged());
@@ -106,7 +109,7 @@ public final class RetracedRead implements BatchStream {
     return batch;
   }
 
-  /** A second run with other rows or another error, as by random(), says nothing of the first. */
+  /** A second run with other rows or another error says nothing of the first. */
   private void putBackAfter(SqlException error) {
     Map<Long, Long> drawn = log.mark();
     log.goTo(Map.of());
@@ -134,6 +137,11 @@ public final class RetracedRead implements BatchStream {
       return environment;
     }
 
+    @Override
+    public ChanceLog chances() {
+      return chances;
+    }
+
     /** One thread at a time, so that the log has the order that the environment knows. */
     @Override
     public synchronized SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
@@ -143,6 +151,13 @@ public final class RetracedRead implements BatchStream {
   }
 
   private final class Replayed implements Environment.Forwarding {
+    private final ChanceLog again = ChanceLog.repeating(chances.entries());
+
+    @Override
+    public ChanceLog chances() {
+      return again;
+    }
+
     @Override
     public Environment base() {
       return environment;
@@ -153,11 +168,7 @@ public final class RetracedRead implements BatchStream {
 
     @Override
     public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
-      SequenceRef.Drawn values = log.take(sequence.id(), count);
-      if (values.count() == 0) {
-        throw new SqlException(SqlState.INTERNAL_ERROR, "a second run needs more values");
-      }
-      return values;
+      return log.takeAgain(sequence.id(), count);
     }
   }
 }

@@ -3,7 +3,6 @@ package turntable.sql.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -17,11 +16,12 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.memory.Effort;
+import turntable.sql.type.Chance;
 import turntable.sql.type.Texts;
 
 /** The digests, password hashes and random bytes of pgcrypto. */
 final class CryptoFunctions {
-  private static final SecureRandom RANDOM = new SecureRandom();
+
   private static final int MAX_RANDOM_BYTES = 1024;
   private static final Pattern BLOWFISH =
       Pattern.compile("\\$2a\\$(0[4-9]|[12]\\d|3[01])\\$([./A-Za-z0-9]{22})");
@@ -62,7 +62,7 @@ final class CryptoFunctions {
   static byte[] random(int count, Arguments a) {
     byte[] bytes = new byte[count];
     if (a.environment().fixedDraw() == null) {
-      RANDOM.nextBytes(bytes);
+      Chance.of(a.environment()).fill(bytes);
     }
     return bytes;
   }

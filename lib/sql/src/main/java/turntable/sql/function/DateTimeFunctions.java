@@ -6,7 +6,6 @@ import static turntable.sql.type.DateTimes.MINUTE;
 import static turntable.sql.type.DateTimes.SECOND;
 
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.type.Chance;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.LocalClock;
@@ -106,7 +106,7 @@ final class DateTimeFunctions {
         Volatility.VOLATILE,
         a ->
             a.environment().fixedDraw() == null
-                ? DateTimes.micros(Instant.now())
+                ? Chance.of(a.environment()).clock()
                 : a.environment().statementTime());
     r.add("localtimestamp(): timestamp", Volatility.STABLE, DateTimeFunctions::localNow);
     r.add("current_date(): date", Volatility.STABLE, a -> DateTimes.date(localNow(a)));

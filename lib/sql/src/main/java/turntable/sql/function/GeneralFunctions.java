@@ -7,10 +7,10 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.type.Chance;
 import turntable.sql.type.Types;
 
 /** Functions of any type, and the volatile ones. */
@@ -40,11 +40,11 @@ final class GeneralFunctions {
         Volatility.VOLATILE,
         a ->
             requireNonNullElseGet(
-                a.environment().fixedDraw(), ThreadLocalRandom.current()::nextDouble));
+                a.environment().fixedDraw(), Chance.of(a.environment())::fraction));
     r.add(
         "gen_random_uuid(): uuid",
         Volatility.VOLATILE,
-        a -> a.environment().fixedDraw() == null ? UUID.randomUUID() : FIXED_UUID);
+        a -> a.environment().fixedDraw() == null ? UuidFunctions.random(a) : FIXED_UUID);
     r.add("pg_sleep(float8): void", Volatility.VOLATILE, a -> sleep(a, a.float8(0)));
     r.add(
         "pg_sleep_for(interval): void",

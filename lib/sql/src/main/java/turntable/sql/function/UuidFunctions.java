@@ -3,12 +3,11 @@ package turntable.sql.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.type.Chance;
 
 /** The functions of uuid-ossp, after RFC 4122. */
 final class UuidFunctions {
@@ -32,16 +31,17 @@ final class UuidFunctions {
     r.add(
         "/uuid_generate_v4 or /gen_random_uuid(): uuid",
         Volatility.VOLATILE,
-        a -> stamped(CryptoFunctions.random(16, a), 4));
+        UuidFunctions::random);
     r.add("/uuid_generate_v5(uuid, text): uuid", a -> named(a, "SHA-1", 5));
+  }
+
+  static UUID random(Arguments a) {
+    return stamped(CryptoFunctions.random(16, a), 4);
   }
 
   /** Its node and clock sequence are random, so that no two nodes need agree on anything. */
   private static UUID timed(Arguments a) {
-    long micros =
-        a.environment().fixedDraw() == null
-            ? ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())
-            : 0;
+    long micros = a.environment().fixedDraw() == null ? Chance.of(a.environment()).clock() : 0;
     long time = 10 * (micros + MICROS_FROM_1582_TO_1970);
     byte[] bytes = CryptoFunctions.random(16, a);
     ByteBuffer.wrap(bytes)

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.type.SequenceRef.Drawn;
 
 /**
@@ -63,7 +65,7 @@ public final class DrawLog {
   }
 
   /** Notes the {@link #last} value for when none is taken, unless the sequence has runs by now. */
-  public synchronized void startAfter(long sequenceId, long value) {
+  public synchronized void startAfter(long sequenceId, @Nullable Long value) {
     tracks.computeIfAbsent(
         sequenceId,
         _ -> {
@@ -82,6 +84,15 @@ public final class DrawLog {
     }
     Drawn values = run.getValue().values().after((int) (track.taken - run.getKey())).upTo(count);
     track.taken += values.count();
+    return values;
+  }
+
+  /** As {@link #take(long, int)}, for a second run, which fails if none is left. */
+  public Drawn takeAgain(long sequenceId, int count) {
+    Drawn values = take(sequenceId, count);
+    if (values.count() == 0) {
+      throw new SqlException(SqlState.INTERNAL_ERROR, "a second run needs more values");
+    }
     return values;
   }
 
@@ -114,6 +125,17 @@ public final class DrawLog {
   private static void goTo(Track track, long taken) {
     long first = track.runs.isEmpty() ? 0 : track.runs.firstKey();
     track.taken = Math.clamp(taken, Math.max(first, track.kept), track.size);
+  }
+
+  public synchronized void forget(long sequenceId) {
+    tracks.remove(sequenceId);
+  }
+
+  /** All its values, or null if it has lost the first. */
+  public synchronized @Nullable List<Run> runs() {
+    return whole
+        ? tracks.values().stream().flatMap(track -> track.runs.values().stream()).toList()
+        : null;
   }
 
   /** Whether it still has its first values, and has more than one of some sequence. */

@@ -46,6 +46,11 @@ public interface Environment {
     return null;
   }
 
+  /** Null unless a second run may need the values of {@code random()} and the like. */
+  default @Nullable ChanceLog chances() {
+    return null;
+  }
+
   /** This environment for a drift check: nothing waits, varies or changes outside it. */
   default Environment withFixedDraw(double draw) {
     return new FixedDraws(this, draw);
@@ -121,6 +126,11 @@ public interface Environment {
     @Override
     default @Nullable Double fixedDraw() {
       return base().fixedDraw();
+    }
+
+    @Override
+    default @Nullable ChanceLog chances() {
+      return base().chances();
     }
 
     @Override

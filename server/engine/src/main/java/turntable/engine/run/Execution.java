@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -21,9 +22,11 @@ import turntable.catalog.api.SequenceReply;
 import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Retrace;
 import turntable.engineapi.SequenceClient;
 import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.Values;
+import turntable.kernel.CountedRows;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
@@ -37,6 +40,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.ChanceLog;
 import turntable.sql.type.DrawLog;
 import turntable.sql.type.Environment;
 import turntable.sql.type.IntervalStyle;
@@ -53,13 +57,17 @@ public final class Execution {
   private final Call call;
   private final Compiled statement;
   private final List<Relation> slots;
-  private final List<@Nullable Object> parameters;
+  private List<@Nullable Object> parameters;
   private final ZoneId sessionZone;
   private final @Nullable View[] views;
   private final @Nullable Speculation speculation;
   private @Nullable Snapshot substitute;
   private int replacedSlot = -1;
-  private boolean retracing;
+
+  /** Null until it is retraced. */
+  private @Nullable ChanceLog secondChances;
+
+  private @Nullable DrawLog onlyDraws;
   private List<EntryChange> premises = List.of();
   private @Nullable Double fixedDraw;
   private @Nullable Function<PlannedQuery, BatchStream> savedOpener;
@@ -79,6 +87,9 @@ public final class Execution {
     this.sessionZone = call.zone().equals("Z") ? ZoneOffset.UTC : ZoneId.of(call.zone());
     this.views = new View[slots.size()];
     this.speculation = null;
+    if (call.retrace() instanceof Retrace.Later) {
+      job.oweTrail();
+    }
     prepareSaved();
   }
 
@@ -354,15 +365,26 @@ public final class Execution {
   }
 
   /**
-   * Starts a write that has failed anew, row by row. It computes its saved rows again, and does not
-   * sleep.
+   * Starts anew, row by row, after a failure. It computes its saved rows again, and does not sleep.
    */
-  public BatchStream retrace(PlannedQuery changes) {
-    retracing = true;
+  public BatchStream retrace(PlannedQuery changes, ChanceLog chances) {
+    secondChances = chances;
     saved.clear();
     prepareSaved();
     savedOpener = query -> query.singly().open(this::rowsIn, parameters, surroundings(false));
     return savedOpener.apply(changes);
+  }
+
+  /** For a second run that must leave every sequence as it is. */
+  public void drawOnlyFrom(DrawLog values) {
+    onlyDraws = values;
+  }
+
+  /** Has a parameter's rows given as {@link CountedRows}. */
+  public void countRows(int parameter, IntConsumer onAsked) {
+    parameters = new ArrayList<>(parameters);
+    parameters.set(
+        parameter, new CountedRows((List<?>) requireNonNull(parameters.get(parameter)), onAsked));
   }
 
   /** For a run that is only compared with another. */
@@ -420,6 +442,11 @@ public final class Execution {
     }
 
     @Override
+    public @Nullable ChanceLog chances() {
+      return speculation != null ? null : secondChances != null ? secondChances : job.chances();
+    }
+
+    @Override
     public long memoryLimit() {
       return job.terms().memoryBytes();
     }
@@ -440,7 +467,7 @@ public final class Execution {
       if (speculation != null) {
         throw speculation.refusal();
       }
-      if (!recheck && !retracing) {
+      if (!recheck && secondChances == null) {
         idle(duration);
       }
     }
@@ -458,6 +485,9 @@ public final class Execution {
     public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
       if (speculation != null) {
         return speculation.draw(sequence, count);
+      }
+      if (onlyDraws != null) {
+        return onlyDraws.takeAgain(sequence.id(), count);
       }
       for (Reply.LastValue kept : call.drawn()) {
         if (kept.sequenceId() == sequence.id()) {

@@ -14,6 +14,7 @@ import turntable.catalog.api.CommitId;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Retrace;
 import turntable.engineapi.Terms;
 import turntable.engineapi.UsedSequences;
 import turntable.net.Address;
@@ -25,6 +26,7 @@ import turntable.sql.SqlState;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.memory.WorkMemory.Standing;
+import turntable.sql.type.ChanceLog;
 import turntable.sql.type.DrawLog;
 
 /** A request from its arrival until its last row has been fetched. */
@@ -68,6 +70,7 @@ public final class Job {
   private final UsedSequences sequences = new UsedSequences();
   private final SpareValues spare = new SpareValues();
   private final DrawLog draws = new DrawLog();
+  private final ChanceLog chances = new ChanceLog();
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();
@@ -81,6 +84,7 @@ public final class Job {
   private final AtomicLong computed = new AtomicLong();
 
   private volatile LongSupplier workOfThread = () -> 0;
+  private volatile boolean owesTrail;
   private volatile boolean partlyUntimed;
   private volatile boolean overdue;
   private volatile boolean cancelled;
@@ -374,6 +378,15 @@ public final class Job {
     return draws;
   }
 
+  public ChanceLog chances() {
+    return chances;
+  }
+
+  /** See {@link Retrace.Later}. */
+  void oweTrail() {
+    owesTrail = true;
+  }
+
   /** The last value of each sequence since the last reply. */
   public synchronized List<Reply.LastValue> lastValues() {
     return drawn == null ? List.of() : List.copyOf(drawn.values());
@@ -390,7 +403,7 @@ public final class Job {
 
   /** The reply, with what the session must know for currval. */
   public Reply withDraws(Reply reply) {
-    if (drawn == null && !(reply instanceof Reply.Failed)) {
+    if (drawn == null && !owesTrail && !(reply instanceof Reply.Failed)) {
       return reply;
     }
     synchronized (this) {
@@ -399,10 +412,27 @@ public final class Job {
       unused.forEach(this::noteUnused);
       List<Reply.LastValue> values = lastValues();
       drawn = null;
-      return values.isEmpty() && unused.isEmpty()
+      Retrace.Trail trail = trailFor(reply);
+      return values.isEmpty() && unused.isEmpty() && trail == null
           ? reply
-          : new Reply.Drew(values, reply, goesOn ? spare.all() : List.of(), unused);
+          : new Reply.Drew(values, reply, goesOn ? spare.all() : List.of(), unused, trail);
     }
+  }
+
+  private Retrace.@Nullable Trail trailFor(Reply reply) {
+    if (reply instanceof Reply.Drafted) {
+      return new Retrace.Trail(List.of(), chances.entries());
+    }
+    boolean ends =
+        reply instanceof Reply.Written
+            || reply instanceof Reply.Failed
+            || (reply instanceof Reply.Rows rows && !rows.more());
+    if (!owesTrail || !ends) {
+      return null;
+    }
+    owesTrail = false;
+    List<DrawLog.Run> runs = draws.runs();
+    return runs == null ? null : new Retrace.Trail(runs, chances.entries());
   }
 
   private void noteUnused(DrawLog.Run run) {

@@ -20,6 +20,8 @@ import turntable.kernel.planning.Lockstep;
 import turntable.kernel.planning.RetracedRead;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.bind.SharedDraws;
+import turntable.sql.bind.StepInputs;
+import turntable.sql.plan.ChancePlaces;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
@@ -83,7 +85,8 @@ final class KernelQuery implements PlannedQuery {
   }
 
   static Compiled compile(
-      Program<Plan> program, List<Source> sources, Resources resources, Spelling spelling) {
+      Program<Plan> given, List<Source> sources, Resources resources, Spelling spelling) {
+    Program<Plan> program = mayBeRetraced(given) ? given.map(new ChancePlaces()::numbered) : given;
     Plan singly =
         program instanceof Program.Write<Plan> write && SharedDraws.among(write.forEachRow())
             ? write.forEachRow().getFirst()
@@ -98,6 +101,12 @@ final class KernelQuery implements PlannedQuery {
                 resources,
                 spelling)),
         sources);
+  }
+
+  /** It may be if it draws, or reads the rows of an earlier step. */
+  private static boolean mayBeRetraced(Program<Plan> program) {
+    return StepInputs.anyIn(program)
+        || program.queries().stream().anyMatch(query -> !Lockstep.draws(query).isEmpty());
   }
 
   @Override

@@ -70,6 +70,7 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
   final CompletableFuture<Reply> start() {
     if (request.input() instanceof Draft draft) {
       run.execution().restoreSaved(draft.saved());
+      run.job().chances().inherit(request.chances());
       if (!SpareValues.mayBeCut(request.spare())) {
         request.spare().forEach(values -> run.job().draws().add(values.asRun()));
       }
@@ -83,8 +84,7 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
       };
     } catch (SqlException error) {
       memory.close();
-      UnusedDraws.find(run, error, badRow);
-      throw error;
+      throw UnusedDraws.find(run, error, badRow);
     }
   }
 

@@ -3,7 +3,9 @@ package turntable.engine.write;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.apply.LockedRows;
 import turntable.engine.write.apply.RowWrite;
@@ -17,6 +19,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.ChanceLog;
 import turntable.sql.type.DrawLog;
 
 /**
@@ -24,16 +27,23 @@ import turntable.sql.type.DrawLog;
  * row is made before the last is written. It leaves them ahead in the job's {@link DrawLog}.
  */
 final class UnusedDraws {
+  /** Second runs, if each has other values by chance. */
+  private static final int MAX_TRIES = 8;
+
   private UnusedDraws() {}
 
-  /** {@code badRow} is the number of rows before the first that fails, if that is known. */
-  static void find(WriteRun run, SqlException error, OptionalLong badRow) {
+  /**
+   * Returns the error to report.
+   *
+   * @param badRow the number of rows before the first that fails, if that is known
+   */
+  static SqlException find(WriteRun run, SqlException error, OptionalLong badRow) {
     DrawLog draws = run.job().draws();
     if (!isOfOneRow(error)
         || !draws.isWorthRetracing()
         || run.program().changes().isReadSingly()
         || run.program().subqueryLock() != null) {
-      return;
+      return error;
     }
     OptionalLong row = run.isSupplied() ? EngineProtocol.Supply.blamed(error) : badRow;
     Map<Long, Long> perRow = row.isEmpty() ? null : run.program().changes().drawsPerRow();
@@ -47,11 +57,13 @@ final class UnusedDraws {
       draws.goTo(kept);
     } else if (!run.isSupplied()) {
       Map<Long, Long> all = draws.mark();
-      draws.goTo(Map.of());
-      if (!failsAgain(run, error)) {
-        draws.goTo(all);
+      SqlException again = failAgain(run, error);
+      if (again != null) {
+        return again;
       }
+      draws.goTo(all);
     }
+    return error;
   }
 
   static boolean isOfOneRow(SqlException error) {
@@ -59,12 +71,40 @@ final class UnusedDraws {
   }
 
   /**
-   * Takes the rows one by one, at the write's snapshot. It locks nothing, and keeps nothing.
-   * Another error may come before the row whose values the client is shown, so it does not count.
+   * The error at which a second run has left the log, or null. Another error may come before the
+   * row whose values the first one shows, so it does not count. But Spark keeps no {@link
+   * ChanceLog}. A run on other random values then stands in for the first, with its own detail.
    */
-  private static boolean failsAgain(WriteRun run, SqlException first) {
+  private static @Nullable SqlException failAgain(WriteRun run, SqlException first) {
+    List<ChanceLog.Entry> known = run.job().chances().entries();
+    for (int tries = 0; tries < MAX_TRIES; tries++) {
+      run.job().draws().goTo(Map.of());
+      ChanceLog chances = ChanceLog.repeating(known);
+      SqlException error = null;
+      try {
+        runSingly(run, chances);
+      } catch (SqlException own) {
+        error = own;
+      } catch (AgainException _) {
+        return null;
+      }
+      if (error != null && error.saysTheSameAs(first)) {
+        return first;
+      }
+      if (!known.isEmpty() || chances.entries().isEmpty()) {
+        return null;
+      }
+      if (error != null) {
+        return Objects.equals(error.getMessage(), first.getMessage()) ? error : null;
+      }
+    }
+    return null;
+  }
+
+  /** Takes the rows one by one, at the write's snapshot. It locks nothing, and keeps nothing. */
+  static void runSingly(WriteRun run, ChanceLog chances) {
     try (RowMemory memory = new RowMemory();
-        BatchStream changes = run.execution().retrace(run.program().changes())) {
+        BatchStream changes = run.execution().retrace(run.program().changes(), chances)) {
       LockedRows rows = new LockedRows(run, null);
       RowWrite write = new RowWrite(run, rows);
       SingleRows each = new SingleRows(run, changes, memory);
@@ -72,11 +112,6 @@ final class UnusedDraws {
       if (!each.hasEnded()) {
         var _ = new ChunkedWrite(run, null, memory).goOn(rows, write, returned, each);
       }
-      return false;
-    } catch (SqlException error) {
-      return error.saysTheSameAs(first);
-    } catch (AgainException _) {
-      return false;
     }
   }
 }

@@ -3,10 +3,12 @@ package turntable.proxy.dispatch;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
+import turntable.engineapi.Retrace;
 import turntable.engineapi.witness.Sample;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
@@ -94,6 +96,16 @@ public final class QueryView implements Runner, AutoCloseable {
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
     return new Reading(links, statement, invocation, scope.routedBy(point)).sample();
+  }
+
+  /** For an invocation whose draws ask for {@link Retrace.Now}. */
+  public Retrace.Tally retrace(Statement statement, Invocation invocation, ReadPoint point) {
+    try (Result result =
+        new Reading(links, statement, invocation, scope.routedBy(point))
+            .asA(Request.Purpose.RETRACE)
+            .run()) {
+      return Retrace.Tally.CODEC.fromBytes(Objects.requireNonNull(result.next()).dataRows());
+    }
   }
 
   @Override

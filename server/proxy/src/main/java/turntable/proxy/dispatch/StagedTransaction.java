@@ -133,20 +133,19 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public QueryView viewFor(Statement query, ReadPoint point) {
-    return view(query, point);
+    return viewLater(query, point).get();
   }
 
   @Override
   public QueryView viewOfPresent() {
-    return view(null, readPoint(new long[0]));
+    return viewLater(null, readPoint(new long[0])).get();
   }
 
-  private QueryView view(@Nullable Statement query, ReadPoint point) {
-    return new QueryView(
-        links,
-        this,
-        scopeAt(point).fixedFor(query, hidden == null ? owner.step() : hidden.afterStep()),
-        stamps.size());
+  @Override
+  public Supplier<QueryView> viewLater(@Nullable Statement query, ReadPoint point) {
+    int step = hidden == null ? owner.step() : hidden.afterStep();
+    int writes = stamps.size();
+    return () -> new QueryView(links, this, scopeAt(point).fixedFor(query, step), writes);
   }
 
   /** The stamps of its writes but the first so many. The list holds until its next write. */

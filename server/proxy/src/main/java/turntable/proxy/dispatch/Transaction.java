@@ -43,6 +43,9 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   /** Keeps what a query would see at this point, for steps that run later. */
   QueryView viewFor(Statement query, ReadPoint point);
 
+  /** Opens that view only if it is needed, which must be before the statement ends. */
+  Supplier<QueryView> viewLater(Statement query, ReadPoint point);
+
   /** Stages a change to the entries. Later statements may use a table that it creates. */
   void stage(EntryChange change);
 

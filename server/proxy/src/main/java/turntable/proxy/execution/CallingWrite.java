@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -142,16 +143,18 @@ final class CallingWrite implements ChangeSink {
   }
 
   private void send(List<Computed> lot) {
-    write.write(lot, (_, result) -> noteWritten(result));
+    write.write(lot, this::noteWritten);
   }
 
-  private void noteWritten(Result result) {
-    for (@Nullable Object[] row : ValueRows.of(result).all()) {
+  private void noteWritten(List<Computed> lot, Result result) {
+    List<@Nullable Object[]> rows = ValueRows.of(result).all();
+    Iterator<Traces> traces = write.tracesOf(lot, rows).iterator();
+    for (@Nullable Object[] row : rows) {
       if (program.onConflict() != null && program.onConflict().update() != null) {
         write.requireChecks(asInsert(row), this::flush);
         requireFirstUpsertOf(row);
       }
-      write.keep(row);
+      write.keep(row, traces.next());
     }
     count += result.count();
   }

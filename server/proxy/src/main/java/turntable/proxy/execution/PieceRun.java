@@ -109,8 +109,13 @@ final class PieceRun implements AutoCloseable {
     try (PieceRun run =
         new PieceRun(
             host, engines, query, invocation.parameters(), host.environment(query.entries()))) {
+      StepInProxy step = StepInProxy.of(invocation);
       List<@Nullable Object[]> rows =
           run.open(requireNonNull(run.plan.bound().here().rows()), Map.of())
+              .shownTo(
+                  step == null
+                      ? null
+                      : lot -> lot.forEach(row -> step.noteRow(row, Traces.now(host))))
               .atLeast(invocation.wantedRows());
       return run.answer(rows, rows.size(), invocation);
     }

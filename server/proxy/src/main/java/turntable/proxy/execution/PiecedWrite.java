@@ -29,6 +29,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
+import turntable.kernel.operator.Pace;
 import turntable.kernel.vector.Batches;
 import turntable.metadata.Rights;
 import turntable.proxy.dispatch.QueryView;
@@ -125,6 +126,7 @@ final class PiecedWrite {
   private @Nullable List<@Nullable Object[]> answered;
 
   private Predicate<@Nullable Object[]> locksForUpdate = _ -> false;
+  private @Nullable StepInProxy step;
   private KeyShifts shifts = KeyShifts.NONE;
   private boolean sentAny;
   private boolean computedAll;
@@ -208,6 +210,11 @@ final class PiecedWrite {
             host.environment(confirmed.entries()))) {
       PiecedWrite write =
           new PiecedWrite(host, confirmed, run, false, invocation.wantedRows(), early, writer);
+      Plan returning = write.here.returning();
+      // Unless it is computed with each row, RETURNING has its effects after their traces.
+      if (write.rowByRow || returning == null || !Plans.anyExpression(returning, Pace::hasEffect)) {
+        write.step = StepInProxy.of(invocation);
+      }
       try {
         long count = write.writeAll(sinks.apply(write), invocation.supplied());
         return run.answer(write.answer(null), count, invocation);
@@ -345,7 +352,7 @@ final class PiecedWrite {
   /** Stable routines give their rows singly, and each would be locked by itself. */
   private ValueRows inLots(Plan changes) {
     ValueRows rows = run.open(changes, Map.of());
-    return RoutineCall.onlyStableIn(changes)
+    return program.command() != Program.Command.INSERT && RoutineCall.onlyStableIn(changes)
         ? rows.shownTo(gathering::addAll)
             .gathered(Batches.ROWS, LOT_BYTES)
             .shownTo(_ -> gathering.clear())
@@ -703,6 +710,29 @@ final class PiecedWrite {
   }
 
   /**
+   * For each row that the writer has returned for a lot, the traces of the change that made it.
+   * Where it has skipped some and that is in doubt, they are those of a later one.
+   */
+  List<Traces> tracesOf(List<? extends Unsent> lot, List<@Nullable Object[]> rows) {
+    if (rows.size() > lot.size()) {
+      return Collections.nCopies(rows.size(), Traces.now(host));
+    }
+    int width = table.definition().columns().size();
+    List<Traces> traces = new ArrayList<>();
+    int place = 0;
+    for (@Nullable Object[] row : rows) {
+      int latest = lot.size() - rows.size() + traces.size();
+      while (place < latest
+          && !Arrays.deepEquals(
+              Arrays.copyOf(rowOf(lot.get(place).asSent()), width), Arrays.copyOf(row, width))) {
+        place++;
+      }
+      traces.add(lot.get(place++).traces());
+    }
+    return traces;
+  }
+
+  /**
    * Written rows are shown even if a later one fails. What is drawn for them, as by RETURNING, may
    * come after that one's traces, and must not be given back.
    */
@@ -719,8 +749,10 @@ final class PiecedWrite {
     };
   }
 
-  /** Keeps a written row for the client, if it gets any. */
-  void keep(@Nullable Object[] row) {
+  /**
+   * Keeps a written row for the client, if it gets any. {@code traces} are as in {@link Unsent}.
+   */
+  void keep(@Nullable Object[] row, Traces traces) {
     if (program.returning() != null) {
       Plan returning = here.returning();
       List<@Nullable Object[]> rows = Collections.singletonList(row);
@@ -730,6 +762,9 @@ final class PiecedWrite {
               : rows) {
         returned.add(kept);
         hold(ValueSizes.of(Arrays.asList(kept)));
+        if (step != null) {
+          step.noteRow(row, rowByRow ? Traces.now(host) : traces);
+        }
       }
     }
   }
@@ -837,6 +872,9 @@ final class PiecedWrite {
         && program.onConflict() != null
         && program.onConflict().update() != null) {
       invocation = invocation.after(List.copyOf(run.view().laterStamps()));
+    }
+    if (step != null && here.rows() == null && program.subqueryLock() == null && !sentAny) {
+      invocation = step.leaveToWriter(piece, invocation);
     }
     Result result =
         sentRows < LONG_ROWS ? writer.apply(part, invocation) : asWork(part, invocation);

@@ -63,6 +63,7 @@ public final class StepRunner {
   private final Environment environment;
   private final List<@Nullable Object> parameters;
   private final LateLocks late;
+  private final StepDraws draws;
   private final PutOffSteps putOff = new PutOffSteps();
 
   /** Whether its steps must keep to their turns. Engines before the third division cannot. */
@@ -82,6 +83,7 @@ public final class StepRunner {
     this.late = new LateLocks(host);
     this.writes = writes;
     this.confirmed = confirmed;
+    this.draws = new StepDraws(host, confirmed);
     this.environment = host.environment(confirmed.entries());
     this.parameters = withNoRowsPassed(confirmed.plan(), own);
     this.takesTurns =
@@ -105,6 +107,7 @@ public final class StepRunner {
     Refusals.ofWrite(confirmed.plan());
     confirmed.plan().steps().forEach(step -> step.plan().constantErrors().raise(parameters));
     try (CallerSnapshot snapshot = new CallerSnapshot(host.transaction());
+        draws;
         putOff) {
       Confirmed whole =
           new Confirmed(
@@ -116,7 +119,12 @@ public final class StepRunner {
                   .anyMatch(step -> planOf(step, call).callsRoutines() || isLate(step));
       Runner before = (calls ? snapshot.applyTo(whole) : whole).runner();
       queue.events().beginWrite(before instanceof QueryView view ? view : null);
-      return runSteps(before, queue, call);
+      try {
+        return runSteps(before, queue, call);
+      } catch (SqlException error) {
+        draws.giveBackAfter(error, parameters, call.early() != null);
+        throw error;
+      }
     }
   }
 
@@ -173,10 +181,14 @@ public final class StepRunner {
           inOneColumn((List<?>) requireNonNull(parameters.get(step.step().feeds()))), null);
     }
     Confirmed own = new Confirmed(plan, before, confirmed.point(), confirmed.entries());
+    List<@Nullable Object> arguments =
+        draws
+            .begin(step, plan, engines.invocation(argumentsOf(plan), List.of(), null))
+            .parameters();
     ValueRows rows =
         plan.writes()
-            ? writes.stageInTurns(own, argumentsOf(plan), queue)
-            : new LocalQuery(host, engines, own).values(argumentsOf(plan), environment);
+            ? writes.stageInTurns(own, arguments, queue)
+            : new LocalQuery(host, engines, own).values(arguments, environment);
     List<SqlType> types = step.plan().fields().stream().map(field -> field.type().plain()).toList();
     int width = step.step().width();
     return rows.map(lot -> {
@@ -247,7 +259,8 @@ public final class StepRunner {
     if (probe == null) {
       return true;
     }
-    try (Result result = dispatch(probe, before, queue, List.of(true), Long.MAX_VALUE, null)) {
+    try (Result result =
+        dispatch(null, probe, before, queue, List.of(true), Long.MAX_VALUE, null)) {
       boolean found = false;
       for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
         found |= chunk.rows() > 0;
@@ -275,6 +288,7 @@ public final class StepRunner {
         !main ? List.of(true) : asItIs && !call.asValues() ? call.binary() : null;
     try (Result result =
         dispatch(
+            step,
             planOf(step, call),
             before,
             queue,
@@ -291,6 +305,7 @@ public final class StepRunner {
       }
       answer = main ? new HeldResult(chunks, result.count(), result.engine()) : answer;
     }
+    draws.end(step);
   }
 
   private CachedPlan planOf(CachedPlan.Step step, Call call) {
@@ -318,8 +333,9 @@ public final class StepRunner {
                     .toList());
   }
 
-  /** Without formats, the rows come as values. */
+  /** Without formats, the rows come as values. {@code traced} is null for a probe. */
   private Result dispatch(
+      CachedPlan.@Nullable Step traced,
       CachedPlan plan,
       Runner before,
       AfterWrites.Queue queue,
@@ -340,6 +356,7 @@ public final class StepRunner {
         binary == null
             ? engines.invocation(arguments, List.of(), null).forValues().wanting(wanted)
             : engines.invocation(arguments, binary, null);
+    invocation = traced == null ? invocation : draws.begin(traced, plan, invocation);
     if (!plan.writes()) {
       Result result = engines.dispatchStep(step, invocation);
       return early == null ? result : Writes.shown(result, early);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +127,7 @@ final class TriggeredWrite implements ChangeSink {
     Change done = triggers.insteadOf(changeOf(change, oldRowOf(change)));
     if (done != null) {
       count++;
-      write.keep(withExtras(withRow(change, done)));
+      write.keep(withExtras(withRow(change, done)), Traces.now(host));
     }
   }
 
@@ -217,10 +218,14 @@ final class TriggeredWrite implements ChangeSink {
     if (onConflict == null) {
       lot.forEach(this::noteWritten);
     } else {
+      Iterator<Traces> traces = write.tracesOf(lot, inserted).iterator();
       for (@Nullable Object[] row : inserted) {
         // The extra columns are the same for every row of an insert.
         Change made = new Change(null, row);
-        noteWritten(passed(made, Trigger.Event.INSERT, withRow(lot.getFirst().forWriter(), made)));
+        @Nullable Object[] change = withRow(lot.getFirst().forWriter(), made);
+        noteWritten(
+            new Passed(
+                made, Trigger.Event.INSERT, change, lot.getFirst().sentColumns(), traces.next()));
       }
     }
   }
@@ -300,7 +305,7 @@ final class TriggeredWrite implements ChangeSink {
     triggers.after(passed.change(), passed.meant());
     if (passed.change().newRow() != null || passed.meant() == Trigger.Event.DELETE) {
       count++;
-      write.keep(withExtras(passed.forWriter()));
+      write.keep(withExtras(passed.forWriter()), passed.traces());
     }
   }
 }

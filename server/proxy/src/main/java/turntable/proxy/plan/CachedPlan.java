@@ -35,6 +35,7 @@ import turntable.sql.bind.WriteSteps;
 import turntable.sql.function.AdvisoryFunctions;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.ChancePlaces;
 import turntable.sql.plan.ConstantErrors;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.JoinedDraws;
@@ -495,7 +496,8 @@ public final class CachedPlan {
             expr ->
                 expr instanceof Expr.Call call
                     && AdvisoryFunctions.includes(call.function().name()));
-    Plan placed = JoinedDraws.placedInProxy(query, read, singly);
+    Plan numbered = Lockstep.draws(query).isEmpty() ? query : new ChancePlaces().numbered(query);
+    Plan placed = JoinedDraws.placedInProxy(numbered, read, singly);
     PreparedQuery usual =
         Planner.prepare(
             placed, read.sources(), estimatedRows, _ -> IndexOffer.NONE, singly, resources);

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.EntryChange;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Retrace;
 import turntable.metadata.Item;
 import turntable.net.RpcException;
 import turntable.proxy.dispatch.sequence.Draws;
@@ -70,16 +71,21 @@ public final class DrawnValues implements Draws {
 
   private void log(DrawLog.Run run) {
     DrawLog log = transaction.get().sequences().log();
-    Long current = valueOf(run.sequenceId());
-    if (current != null) {
-      log.startAfter(run.sequenceId(), current);
-    }
+    log.startAfter(run.sequenceId(), valueOf(run.sequenceId()));
     log.add(run);
   }
 
   @Override
   public void note(Reply.Drew reply) {
-    if (reply.reply() instanceof Reply.Written && transaction.get().sequences().hasLog()) {
+    SequenceUse use = transaction.get().sequences();
+    if (use.hasLog()) {
+      // Its trail may come with a later reply, when the value before it is gone.
+      reply.values().forEach(it -> use.log().startAfter(it.sequenceId(), valueOf(it.sequenceId())));
+    }
+    Retrace.Trail trail = reply.trail();
+    if (trail != null && !(reply.reply() instanceof Reply.Drafted)) {
+      trail.draws().forEach(this::log);
+    } else if (reply.reply() instanceof Reply.Written && use.hasLog()) {
       reply.values().forEach(this::log);
     }
     Draws.super.note(reply);

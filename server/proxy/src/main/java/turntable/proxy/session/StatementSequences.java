@@ -54,6 +54,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   @Override
   public @Nullable Long current(long sequenceId) {
     requireSettled(relation -> relation.id() == sequenceId);
+    session.transaction().sequences().noteLook();
     return session.drawn().valueOf(sequenceId);
   }
 

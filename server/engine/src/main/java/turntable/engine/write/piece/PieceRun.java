@@ -255,7 +255,7 @@ final class PieceRun implements Speculation {
     } catch (RunTables.BlockedException _) {
       ownStop = new Stop(position, null, null);
     } catch (SqlException error) {
-      if (tellsOfRows(error) && !call.handlesErrorsOf(position / 2)) {
+      if (tellsOfRows(error) && !call.handlesErrorsOf(position / 2) && !mayHaveDrawnAhead()) {
         ownStop = new Stop(position, Reply.Failed.of(error), null);
       } else {
         refuse(error.state() == SqlState.QUERY_CANCELED ? error : refusal());
@@ -268,6 +268,19 @@ final class PieceRun implements Speculation {
     if (stop() != null) {
       tables().forEach(PieceTable::rollBack);
     }
+  }
+
+  /** An earlier step of the statement that fails may have drawn for rows that it did not need. */
+  private boolean mayHaveDrawnAhead() {
+    for (int i = position / 2 - 1; position % 2 == 0 && i >= 0 && !steps.get(i).last(); i--) {
+      int index = i;
+      if (steps.get(i).passing() != null
+          && (!arrival.isHere(steps.get(i).atPartner())
+              || outputs.stream().anyMatch(it -> it.step() == index && !it.drawn().isEmpty()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean tellsOfRows(SqlException error) {

@@ -91,18 +91,22 @@ public record Invocation(
   }
 
   public Invocation with(List<@Nullable Object> others) {
-    return with(others, wantedRows, ownStamps);
+    return with(others, draws, wantedRows, ownStamps);
+  }
+
+  public Invocation telling(Draws other) {
+    return with(parameters, other, wantedRows, ownStamps);
   }
 
   public Invocation wanting(long rows) {
-    return with(parameters, rows, ownStamps);
+    return with(parameters, draws, rows, ownStamps);
   }
 
   public Invocation after(List<Long> stamps) {
-    return with(parameters, wantedRows, stamps);
+    return with(parameters, draws, wantedRows, stamps);
   }
 
-  private Invocation with(List<@Nullable Object> others, long rows, List<Long> stamps) {
+  private Invocation with(List<@Nullable Object> others, Draws told, long rows, List<Long> stamps) {
     return new Invocation(
         others,
         binary,
@@ -113,7 +117,7 @@ public record Invocation(
         forced,
         cancellation,
         supplied,
-        draws,
+        told,
         guard,
         watched,
         asValues,

@@ -209,7 +209,8 @@ public record Scope(
         tables,
         work == null ? List.of() : work.drawnFor(statement),
         statement.textId(),
-        invocation.intervalStyle() == IntervalStyle.POSTGRES ? null : invocation.intervalStyle());
+        invocation.intervalStyle() == IntervalStyle.POSTGRES ? null : invocation.intervalStyle(),
+        invocation.draws().retrace());
   }
 
   /**

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Retrace;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.statement.Statement;
 
@@ -42,6 +43,41 @@ public interface Draws {
 
   /** As {@link SequenceUse#requirements}. */
   List<EntryChange> requirements();
+
+  /** What the statement's calls say of that. */
+  default @Nullable Retrace retrace() {
+    return null;
+  }
+
+  /** The same as another, but for the methods that it overrides. */
+  interface Forwarding extends Draws {
+    Draws base();
+
+    @Override
+    default void drew(long sequenceId, long value) {
+      base().drew(sequenceId, value);
+    }
+
+    @Override
+    default void lost() {
+      base().lost();
+    }
+
+    @Override
+    default @Nullable SequenceUse use() {
+      return base().use();
+    }
+
+    @Override
+    default List<EntryChange> requirements() {
+      return base().requirements();
+    }
+
+    @Override
+    default void note(Reply.Drew reply) {
+      base().note(reply);
+    }
+  }
 
   /** Takes in all that an engine's reply tells of. */
   default void note(Reply.Drew reply) {

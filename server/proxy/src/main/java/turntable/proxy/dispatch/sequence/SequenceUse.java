@@ -53,6 +53,7 @@ public final class SequenceUse {
   private final SequenceWait wait;
   private final RetryBudget budget = RetryBudget.current();
   private long requests;
+  private long looks;
   private @Nullable DrawLog log;
   private volatile @Nullable SequencePlace place;
   private volatile @Nullable SequenceCache cache;
@@ -163,6 +164,15 @@ public final class SequenceUse {
       log = new DrawLog();
     }
     return log;
+  }
+
+  public void noteLook() {
+    looks++;
+  }
+
+  /** How often {@code currval} or {@code lastval} has been called. */
+  public long looks() {
+    return looks;
   }
 
   public boolean hasLog() {

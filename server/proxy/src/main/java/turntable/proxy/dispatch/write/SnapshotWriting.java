@@ -23,6 +23,7 @@ import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.sql.SqlException;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.ChanceLog;
 
 /**
  * Sends a write that has a snapshot, following its table through flips and failures. Every attempt
@@ -43,6 +44,8 @@ final class SnapshotWriting {
 
   /** The sequence values that attempts without effect have drawn, or else those of the draft. */
   private List<Reply.Spare> spare = List.of();
+
+  private List<ChanceLog.Entry> chances = List.of();
 
   SnapshotWriting(Writing write, Request.Mode mode, Input input) {
     this.write = write;
@@ -96,6 +99,7 @@ final class SnapshotWriting {
           reply instanceof Reply.Again || reply instanceof Reply.Drafted
               ? attempt.spareAfter(spare)
               : List.of();
+      chances = attempt.chances();
     }
     switch (reply) {
       case Reply.Written written -> {
@@ -138,7 +142,15 @@ final class SnapshotWriting {
     return switch (supplies == null || input instanceof Draft ? input : supplies.first()) {
       case Input.InMessage rows ->
           new GeneralWrite(
-              begun, mode, indexes, overtaken, rows, attempt.commitIfLone(), spare, foretells());
+              begun,
+              mode,
+              indexes,
+              overtaken,
+              rows,
+              attempt.commitIfLone(),
+              spare,
+              foretells(),
+              chances);
       case Draft.Large draft ->
           new BulkWrite(
               begun,
@@ -147,7 +159,8 @@ final class SnapshotWriting {
               overtaken,
               draft,
               soFar == null ? BulkWrite.Progress.NONE : soFar.progress(),
-              spare);
+              spare,
+              chances);
     };
   }
 

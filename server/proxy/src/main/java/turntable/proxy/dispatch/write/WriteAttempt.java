@@ -14,6 +14,7 @@ import turntable.engineapi.Ending;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Retrace;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.fleet.Exchange;
@@ -29,6 +30,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.type.ChanceLog;
 
 /** One request to a writer, from choosing its id until no doubt is left about its commit. */
 final class WriteAttempt {
@@ -142,6 +144,12 @@ final class WriteAttempt {
   /** The values for the next attempt, if this one was given those. */
   List<Reply.Spare> spareAfter(List<Reply.Spare> given) {
     return drew == null ? given : drew.spare();
+  }
+
+  /** For the attempts that go on with this one's draft. */
+  List<ChanceLog.Entry> chances() {
+    Retrace.Trail trail = drew == null ? null : drew.trail();
+    return trail == null ? List.of() : trail.chances();
   }
 
   /** Whether the writer holds nothing more for a lone write whose first request ended so. */
