@@ -333,6 +333,18 @@ public final class EagerThreads {
     return () -> own.queued;
   }
 
+  /**
+   * As {@link #queueWatch}, but only until the thread has done more than a short statement does.
+   */
+  public static BooleanSupplier shortWorkQueueWatch() {
+    if (!OWN.isBound()) {
+      return () -> false;
+    }
+    Scheduler own = OWN.get();
+    long before = own.worked.get();
+    return () -> own.queued && own.worked.get() - before < LONG_TURN_NANOS;
+  }
+
   private static final class Scheduler implements Executor, Loop.Turn {
     private volatile @Nullable Loop home;
 

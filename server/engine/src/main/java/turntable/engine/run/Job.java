@@ -269,7 +269,8 @@ public final class Job {
     queuedForMemory = true;
     queueing.begin();
     try {
-      long kept = reads ? 0 : TimeLimits.LEAST_FOR_COMMIT.toNanos();
+      // A full node is slow to pass a refusal on, so a read leaves as much time as a commit needs.
+      long kept = TimeLimits.LEAST_FOR_COMMIT.toNanos();
       wait.accept(new Deadline(System.nanoTime() + patienceNanos() - kept));
     } finally {
       sliceStart = System.nanoTime();

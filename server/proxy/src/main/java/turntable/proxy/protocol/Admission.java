@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import turntable.net.EagerThreads;
 import turntable.net.FairQueue;
 import turntable.net.Loop;
 import turntable.net.Priority;
@@ -57,6 +58,9 @@ public final class Admission {
 
   /** Looking for those who have given up goes through the whole queue. */
   private static final int TICKS_PER_SEARCH = 10;
+
+  /** Work that has yet to show that it is long must not close the gate for good. */
+  private static final int MOST_RENEWALS = 10;
 
   /** Round trips inside one machine take less. */
   private static final long NEARBY_NANOS = 300_000;
@@ -123,6 +127,7 @@ public final class Admission {
     private final Lane lane;
     private final Share share;
     private final Thread thread = Thread.currentThread();
+    private final BooleanSupplier awaitsProcessor = EagerThreads.shortWorkQueueWatch();
     private volatile State state = State.WAITING;
     private volatile BooleanSupplier givenUp = () -> false;
 
@@ -131,6 +136,8 @@ public final class Admission {
 
     /** Whether it has a place that has not lapsed. Guarded by the lane. */
     private boolean counts;
+
+    private int renewals;
 
     private Ticket(Lane lane, Share share) {
       this.lane = lane;
@@ -226,7 +233,16 @@ public final class Admission {
       for (Ticket first = admitted.peek();
           first != null && (!first.counts || now - first.since > lapse);
           first = admitted.peek()) {
-        free(admitted.remove());
+        admitted.remove();
+        if (first.counts
+            && first.renewals++ < MOST_RENEWALS
+            && first.awaitsProcessor.getAsBoolean()) {
+          // Letting another in would only lengthen the queue that it stands in.
+          first.since = now;
+          admitted.add(first);
+        } else {
+          free(first);
+        }
       }
       int used = 0;
       for (int rank = 0; rank <= rankOf(priority); rank++) {

@@ -37,6 +37,9 @@ public final class Exchange {
 
   private static final int SLICES_IN_QUEUE = 4;
 
+  /** In a crowd, about so many of one node's queued requests are looked at in each slice. */
+  private static final int REQUESTS_PER_SLICE = 100;
+
   /** How long a node is given to answer once the deadline has passed, or it is suspect. */
   private static final int OVERDUE_SLICES = 4;
 
@@ -245,17 +248,31 @@ public final class Exchange {
       eachSlice.run();
       cancellation.whenCancelled(this::cancel);
       tend(budget, slices);
+      int inQueue = slicesInQueue();
       slices =
           isQueued()
                   && silentSlices == 0
                   && !cancelSent
                   && progress.queued().nanos() > LONG_QUEUE_NANOS
-                  && budget.deadline().remainingNanos() > SLICES_IN_QUEUE * SLICE_NANOS
-              ? SLICES_IN_QUEUE
+                  && budget.deadline().remainingNanos() > inQueue * SLICE_NANOS
+              ? inQueue
               : 1;
     }
     cancellation.whenCancelled(null);
     return take(budget);
+  }
+
+  /**
+   * A crowd looks less often, or one row's queue would take the node's processors. A transaction
+   * must still be seen to get on, for the sake of those behind it. Any write must renew its commit
+   * id.
+   */
+  private int slicesInQueue() {
+    Duration longest = mayCommit ? TimeLimits.COMMIT_ID.dividedBy(2) : TimeLimits.PROBE_EVERY;
+    return Math.clamp(
+        health.inFlight() / REQUESTS_PER_SLICE,
+        SLICES_IN_QUEUE,
+        (int) (longest.toNanos() / SLICE_NANOS));
   }
 
   /**
@@ -321,6 +338,16 @@ public final class Exchange {
       // It may be cut off from the lock's holder, whom the table's next writer can ask.
       giveUp(RpcException.Reason.HANDLER_FAILED, "has lost its tables to another node");
     }
+  }
+
+  /**
+   * Whether its node has said that it is at work, asleep, or behind a client that keeps its lock.
+   */
+  public boolean isUnderWay() {
+    EngineProtocol.Progress last = progress;
+    return isSeenToWork(last)
+        || last.activity() == EngineProtocol.Activity.SLEEPING
+        || last.queued().excusedNanos() > 0;
   }
 
   /** An attempt that has only just begun shows nothing, as it may be one of many that fail. */

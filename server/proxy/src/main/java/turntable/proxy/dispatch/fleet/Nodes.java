@@ -59,7 +59,12 @@ public final class Nodes {
   /** What this proxy knows of one node. */
   static final class Health {
     private final AtomicInteger inFlight = new AtomicInteger();
+    private final SlowReads slowReads = new SlowReads();
     private volatile long lastHeard;
+
+    int inFlight() {
+      return inFlight.get();
+    }
 
     long lastHeard() {
       return lastHeard;
@@ -122,6 +127,10 @@ public final class Nodes {
     census = Census.of(new Fleet(-1, List.of()), self);
     this.transport = transport;
     this.catalog = catalog;
+  }
+
+  public SlowReads slowReads(Member node) {
+    return health(node).slowReads;
   }
 
   Health health(Member node) {

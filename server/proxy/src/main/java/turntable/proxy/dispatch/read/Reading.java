@@ -16,11 +16,13 @@ import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
 import turntable.net.EagerThreads;
 import turntable.net.RpcException;
+import turntable.net.Share;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
+import turntable.proxy.dispatch.fleet.SlowReads;
 import turntable.proxy.dispatch.fleet.StreamedResult;
 import turntable.proxy.dispatch.result.ChargedResult;
 import turntable.proxy.dispatch.result.HeldResult;
@@ -51,6 +53,7 @@ public final class Reading {
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
   private @Nullable EarlyRead early;
+  private SlowReads.@Nullable Place place;
   private boolean resend;
   private int firstChunkBytes;
 
@@ -86,7 +89,10 @@ public final class Reading {
             ? links.shipments().forA(statement)
             : links.shipments().forB(statement, invocation.zone()).shipment();
     Member node = largest == null ? null : links.nodes().reader(engine, largest.id(), List.of());
-    if (shipment == null || node == null || !shipment.isCachedOn(node)) {
+    if (shipment == null
+        || node == null
+        || !shipment.isCachedOn(node)
+        || links.nodes().slowReads(node).hasSlowRuns(share(), shipment.hash())) {
       return null;
     }
     Call call = scope.call(statement, shipment, invocation, node, false);
@@ -126,6 +132,9 @@ public final class Reading {
       return ChargedResult.of(result, firstChunkBytes);
     } finally {
       attempts.forEach(attempt -> attempt.exchange().cancel());
+      if (place != null) {
+        place.leave();
+      }
       if (!(result instanceof StreamedResult)) {
         links.open().close(owner);
       }
@@ -140,6 +149,11 @@ public final class Reading {
                 attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
     if (!Futures.awaitSlice(any, Exchange.SLICE_NANOS)) {
       attempts.forEach(attempt -> attempt.exchange().tend(budget));
+      if (attempts.getFirst().exchange().isUnderWay()) {
+        requireNonNull(place).leave();
+      } else {
+        requireNonNull(place).noteSlow();
+      }
       // With many nodes there is always another to ask, so only the deadline ends a run of silent
       // ones.
       if (attempts.size() == 1
@@ -214,6 +228,14 @@ public final class Reading {
     if (node == null || (engine == Engine.B && !invocation.guard().admitsB(scope.point()))) {
       return false;
     }
+    if (place == null) {
+      place = links.nodes().slowReads(node).arrive(share(), shipment.hash());
+      if (started == null && place.mustWait()) {
+        place.await(invocation.cancellation(), RetryBudget.current().deadline());
+        // Another node may be the one to ask by now.
+        return startOn(engine, owner);
+      }
+    }
     attempts.add(
         started != null
             ? new Attempt(started, engine, shipment, early)
@@ -222,6 +244,10 @@ public final class Reading {
       EagerThreads.awaitBriefly(attempts.getFirst().exchange().reply());
     }
     return true;
+  }
+
+  private Share share() {
+    return invocation.cancellation().terms().share();
   }
 
   private Exchange send(Shipment shipment, Member node, long owner) {

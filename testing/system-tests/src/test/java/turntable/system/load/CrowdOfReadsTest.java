@@ -1,0 +1,84 @@
+package turntable.system.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.engineapi.Request;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
+import turntable.system.EmbeddedCluster;
+import turntable.system.indexes.InterceptingTransport;
+import turntable.system.simulation.InVirtualTime;
+import turntable.system.transactions.Client;
+
+/** Reads that an engine is slow to get to wait in their proxy, and hold up only their like. */
+@InVirtualTime
+class CrowdOfReadsTest {
+  private static final int CROWD = 300;
+
+  /** Each of two nodes has its places, and may be sent a proxy's fill before any read is slow. */
+  private static final int MOST_SENT = 2 * (64 + 48);
+
+  private static final String REPORT = "SELECT sum(n) FROM t";
+
+  private final CompletableFuture<Boolean> engineFree = new CompletableFuture<>();
+  private final AtomicInteger held = new AtomicInteger();
+  private final List<Client> clients = new ArrayList<>();
+  private volatile boolean holding;
+
+  private Transport slowed(Transport network) {
+    return new InterceptingTransport(network) {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          Address to, Method<Q, R> method, Q request, Deadline deadline) {
+        if (holding && request instanceof Request run && run.terms().session() != 0) {
+          held.incrementAndGet();
+          return engineFree.thenCompose(_ -> network.call(to, method, request, deadline));
+        }
+        return network.call(to, method, request, deadline);
+      }
+    };
+  }
+
+  @Test
+  void partOfACrowdIsKeptBackAndThenAnswered(@TempDir Path root) throws Exception {
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(
+            root, (name, network) -> name.equals("proxy-1") ? slowed(network) : network)) {
+      for (int i = 0; i < CROWD; i++) {
+        connect(cluster);
+      }
+      Client other = connect(cluster);
+      other.must("CREATE TABLE t (n int)", "INSERT INTO t VALUES (3), (4)", REPORT);
+
+      holding = true;
+      List<CompletableFuture<String>> answers =
+          clients.subList(0, CROWD).stream().map(client -> client.start(REPORT)).toList();
+      Thread.sleep(1_500);
+      holding = false;
+      assertThat(held).hasValueBetween(1, MOST_SENT);
+      assertThat(other.must("SELECT max(n) FROM t")).isEqualTo("4");
+
+      engineFree.complete(true);
+      assertThat(answers).map(CompletableFuture::join).containsOnly("7");
+      for (Client client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  private Client connect(EmbeddedCluster cluster) throws SQLException {
+    clients.add(new Client(cluster.connect("proxy-1")));
+    clients.getLast().must("SET turntable.result_cache = off");
+    return clients.getLast();
+  }
+}
