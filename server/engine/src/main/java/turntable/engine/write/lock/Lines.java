@@ -79,6 +79,7 @@ final class Lines {
         obstacle = gone;
         movedOn = new CompletableFuture<>();
         locks.places().take(place.session(), place.key(), place.mode());
+        locks.seniority().noteBack(place.session(), place.key());
         return lengths.merge(gone, 1, Integer::sum);
       } finally {
         if (left != null) {

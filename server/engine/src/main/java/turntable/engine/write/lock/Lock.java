@@ -177,20 +177,24 @@ final class Lock {
                 .map(session -> new Places.Place(session, waiter.holder(), key, waiter.mode())));
   }
 
-  /** Another's hold that keeps the holder from this mode, or null. */
+  /** Another's hold that keeps the holder from this mode, or null. A reservation comes last. */
   @Nullable Hold obstacle(Holder holder, LockMode mode) {
     if ((blockedByHolds & mode.bit()) == 0) {
       return null;
     }
     int blocked = 0;
+    Hold reservation = null;
     for (Hold hold = first; hold != null; hold = hold.next) {
       if (keepsOff(hold, holder, mode)) {
-        return hold;
+        if (hold.holder.reservedSince.isEmpty()) {
+          return hold;
+        }
+        reservation = hold;
       }
       blocked |= hold.mode.blocked();
     }
     blockedByHolds = blocked;
-    return null;
+    return reservation;
   }
 
   private boolean keepsOff(Hold hold, Holder holder, LockMode mode) {

@@ -103,6 +103,10 @@ public final class Locks {
     return freedRows;
   }
 
+  Seniority seniority() {
+    return seniority;
+  }
+
   Lines lines() {
     return lines;
   }

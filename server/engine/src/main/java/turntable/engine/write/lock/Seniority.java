@@ -48,6 +48,14 @@ final class Seniority {
     return joined;
   }
 
+  /** For one that is back, but has to stand behind a large write before it can join the queue. */
+  void noteBack(int session, @Nullable RowKey key) {
+    Standing standing = standings.get(new Claim(session, key));
+    if (standing != null) {
+      standing.back().complete(null);
+    }
+  }
+
   private void expire() {
     while (!standings.isEmpty() && standings.firstEntry().getValue().until().passed()) {
       standings.pollFirstEntry();
