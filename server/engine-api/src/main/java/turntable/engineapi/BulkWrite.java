@@ -5,7 +5,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.ChanceLog;
 
-/** Applies a large draft. It always comes back staged, so there is never an outcome to ask for. */
+/**
+ * Applies a large draft. It always comes back staged, so there is never an outcome to ask for.
+ *
+ * @param alone whether its proxy will commit it at once
+ */
 public record BulkWrite(
     Request.Attempt attempt,
     Request.Mode mode,
@@ -14,7 +18,8 @@ public record BulkWrite(
     Draft.Large input,
     Progress progress,
     List<Reply.Spare> spare,
-    List<ChanceLog.Entry> chances)
+    List<ChanceLog.Entry> chances,
+    boolean alone)
     implements SnapshotWrite {
   /**
    * What earlier attempts have done of a spooled draft.

@@ -113,8 +113,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               var input,
               var progress,
               var spare,
-              var chances) ->
-          new BulkWrite(wrong, mode, indexes, overtaken, input, progress, spare, chances);
+              var chances, var alone) ->
+          new BulkWrite(wrong, mode, indexes, overtaken, input, progress, spare, chances, alone);
     };
   }
 

@@ -1,5 +1,8 @@
 package turntable.engine.write;
 
+import turntable.engineapi.BulkWrite;
+import turntable.engine.write.seal.Sealing;
+import turntable.engineapi.StagedPart;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,21 @@ final class SharedPath extends SnapshotPath {
   SharedPath(WriteRun run, SnapshotWrite request, Locking locking) {
     super(run, request);
     this.locking = locking;
+  }
+
+  @Override
+  @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
+  CompletableFuture<Reply> start() {
+    CompletableFuture<Reply> reply = super.start();
+    return (request instanceof BulkWrite bulk ? bulk.alone() : request.ending() instanceof Ending.Commit)
+            && reply.getNow(null) instanceof Reply.Written written
+            && written.staged() instanceof StagedPart part
+            && part.kind() == StagedPart.Kind.BULK
+            && !written.returned().more()
+        ? now(
+            new Reply.Written(
+                written.count(), written.returned(), part, Sealing.alone(run, locking, part)))
+        : reply;
   }
 
   @Override

@@ -67,7 +67,7 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
   abstract Reply catchUp(Draft.Bulk draft);
 
   @Override
-  final CompletableFuture<Reply> start() {
+  CompletableFuture<Reply> start() {
     if (request.input() instanceof Draft draft) {
       run.execution().restoreSaved(draft.saved());
       run.job().chances().inherit(request.chances());

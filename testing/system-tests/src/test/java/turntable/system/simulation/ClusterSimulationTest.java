@@ -305,9 +305,9 @@ class ClusterSimulationTest {
   @Test
   @ExpectedToFail(value = "large-updates-in-flips", withExceptions = KnownIssue.class)
   void plannedFlipsRefuseNoLargeUpdateThatQueues() throws Exception {
-    List<String> report = simulate(LostTurns.class, 0, 1, "large");
+    List<String> report = simulate(LostTurns.class, 0, 16, "large");
     assertThat(report).startsWith("no flip: [1100]");
-    KnownIssue.shownBy(() -> assertThat(report).doesNotContain("flips: [1100, 40001]"));
+    KnownIssue.shownBy(() -> assertThat(report.getLast()).doesNotContain("40001"));
     assertThat(report).endsWith("flips: [1100]");
   }
 

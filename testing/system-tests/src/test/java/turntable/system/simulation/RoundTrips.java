@@ -85,6 +85,14 @@ public final class RoundTrips {
               INSERT,
               DEBIT,
               "COMMIT"),
+          new Work(
+              "lock, insert under another row, and update",
+              true,
+              "BEGIN",
+              LOCK,
+              INSERT.replace("$1", "$2"),
+              DEBIT,
+              "COMMIT"),
           new Work("update, lock and update", true, "BEGIN", FEE, LOCK, DEBIT, "COMMIT"),
           new Work(
               "the same, and three inserts",

@@ -50,7 +50,7 @@ final class Lines {
           () -> new Waiting.Blockers(gone.isDone() ? List.of() : List.of(blocker), List.of()),
           waiting);
       // After a flip the fence would turn one after another away, and they would race.
-      if (longWait.passed() && leadsOthers()) {
+      if (longWait.passed() && !locks.hasJustPassedFence() && leadsOthers()) {
         locks.requireCurrent();
       }
     }

@@ -472,6 +472,10 @@ public final class Locks {
     fencePassedAt = System.nanoTime();
   }
 
+  boolean hasJustPassedFence() {
+    return System.nanoTime() - fencePassedAt <= Lock.LONG_TURN_NANOS;
+  }
+
   void requireCurrent() {
     if (superseded.getAsBoolean()) {
       retireEarly();

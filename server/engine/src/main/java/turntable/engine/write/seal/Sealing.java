@@ -81,6 +81,23 @@ public final class Sealing {
         : sealing.sealed(locking, sealing.change(), base, sealing.expectations(writer).hashes());
   }
 
+  /**
+   * Seals a large write that is alone, so that others do not queue for its rows through a trip for
+   * that. Null if its proxy must find out what is wrong.
+   */
+  public static Reply.@Nullable Sealed alone(WriteRun run, Locking locking, StagedPart part) {
+    Definition.Table definition = locking.writer().layout().definition();
+    Request.Seal request =
+        new Request.Seal(
+            run.request().target(), definition, definition, 0, List.of(part), 0, false);
+    try {
+      return new Sealing(run.services(), request).seal(locking);
+    } catch (AgainException _) {
+      locking.writer().gate().leave(locking.transaction().id());
+      return null;
+    }
+  }
+
   private static boolean isListed(StagedPart part) {
     return part.kind() == StagedPart.Kind.ROWS || part.kind() == StagedPart.Kind.LOCKS;
   }

@@ -41,6 +41,7 @@ public final class Transactions {
   private final Address self;
   private final TableWriters writers;
   private final Map<Long, OpenTransaction> open = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<Void>> finishing = new ConcurrentHashMap<>();
 
   public Transactions(Services services, Address self) {
     this.services = services;
@@ -64,7 +65,7 @@ public final class Transactions {
     EngineProtocol.Successor to = word.to();
     writers.awaitReady(to.tableId());
     switch (word.freeing()) {
-      case EngineProtocol.Finish finish -> finish(finish);
+      case EngineProtocol.Finish finish -> free(finish);
       case EngineProtocol.Lapse(long owner) -> {
         // It may be the former writer that is cut off.
         OpenTransaction transaction = open.get(owner);
@@ -201,10 +202,28 @@ public final class Transactions {
   }
 
   /**
+   * The catalog's leader and the proxy may both tell of one commit. The later word waits for the
+   * earlier, since the proxy takes the answer to mean that the locks are free.
+   */
+  public void finish(EngineProtocol.Finish finish) {
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    CompletableFuture<Void> earlier = finishing.put(finish.transaction(), freed);
+    try {
+      if (earlier != null) {
+        earlier.join();
+      }
+      free(finish);
+    } finally {
+      finishing.remove(finish.transaction(), freed);
+      freed.complete(null);
+    }
+  }
+
+  /**
    * Locks are freed only once the head shows what they guarded, so that the next holder builds on
    * it.
    */
-  public void finish(EngineProtocol.Finish finish) {
+  private void free(EngineProtocol.Finish finish) {
     OpenTransaction transaction = open.get(finish.transaction());
     if (transaction == null) {
       return;

@@ -78,15 +78,13 @@ public final class Committing {
       List<Reply.Sealed> seals = new Sealer(links, owner, work, budget).seal(tables);
       if (seals != null) {
         boolean contended =
-            tables.stream().anyMatch(table -> links.written().isContended(table.id()));
+            isLarge(seals)
+                || locked.stream().anyMatch(table -> links.written().isContended(table.id()));
         PendingFinish finish = finishOf(seals, contended);
         boolean writesAll =
             new HashSet<>(tables).containsAll(locked)
                 && locked.stream().allMatch(StagedTable::writesAllItLocks);
-        List<Notice> notices =
-            contended && !owner.awaitsRelease(writesAll) && changes.isEmpty()
-                ? noticesOf(finish)
-                : List.of();
+        List<Notice> notices = contended && changes.isEmpty() ? noticesOf(finish) : List.of();
         Outcome outcome =
             reads == null
                 ? submit(seals, notices, List.of())
@@ -98,8 +96,7 @@ public final class Committing {
         requireWorthRetrying((Outcome.Rejected) outcome);
       }
       // A large commit keeps its tables, or a stream of short ones could overtake it for ever.
-      boolean keeps =
-          !someAhead && seals != null && seals.stream().anyMatch(s -> s.part().keys() == null);
+      boolean keeps = !someAhead && seals != null && isLarge(seals);
       if (tables.size() > 1 && !keeps) {
         // The next attempt must take the tables in order again.
         owner.releaseAfter(unsealed);
@@ -107,6 +104,11 @@ public final class Committing {
       budget.backOff("the transaction could not be committed in time");
       refresh();
     }
+  }
+
+  /** All other commits to such a part's table wait for it. */
+  private static boolean isLarge(List<Reply.Sealed> seals) {
+    return seals.stream().anyMatch(seal -> seal.part().keys() == null);
   }
 
   private PendingFinish finishOf(List<Reply.Sealed> seals, boolean contended) {
@@ -122,7 +124,7 @@ public final class Committing {
   /** Has the leader tell the writers too, as its word reaches their queues a message sooner. */
   private List<Notice> noticesOf(PendingFinish finish) {
     byte[] note = PendingFinish.CODEC.toBytes(finish);
-    return tables.stream()
+    return locked.stream()
         .map(table -> table.writerAmong(links.nodes()))
         .filter(Objects::nonNull)
         .distinct()

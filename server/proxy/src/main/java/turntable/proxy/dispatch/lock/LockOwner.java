@@ -212,11 +212,7 @@ public final class LockOwner implements LockRequest.Sender {
     if (terms.traced()) {
       terms.log("its transaction committed at position " + finish.position());
     }
-    finish(finish, awaitsRelease(wroteAllItLocked));
-  }
-
-  public boolean awaitsRelease(boolean wroteAllItLocked) {
-    return !wroteAllItLocked || (kept != null && kept.anyPassedOn());
+    finish(finish, !wroteAllItLocked || (kept != null && kept.anyPassedOn()));
   }
 
   public void inDoubt() {

@@ -160,7 +160,7 @@ final class SnapshotWriting {
               draft,
               soFar == null ? BulkWrite.Progress.NONE : soFar.progress(),
               spare,
-              chances);
+              chances, write.isLone());
     };
   }
 
