@@ -8,6 +8,8 @@ B156. Found by a model tester of pieces.
 
 **Fix.** It is recalled at once, also if its outcome is unknown. If such a block fails, its `COMMIT` gets `08007` and not the tag `ROLLBACK`. Those two forms were found by reading, and have no test.
 
+**Bug in the fix.** The client's own `ROLLBACK` got `08007` too, though the manual tells it to send one. A seed of the simulation met that, and it now succeeds.
+
 **Cost.** None.
 
 **Test.** `EndsAfterCommitsTest`.

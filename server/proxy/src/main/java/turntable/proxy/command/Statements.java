@@ -341,9 +341,12 @@ public final class Statements {
     schema.prepareCommit();
   }
 
-  /** A block that may have committed as a piece must not be answered with ROLLBACK. */
+  /**
+   * The COMMIT of a block that may have committed as a piece must not be answered with ROLLBACK. A
+   * client that has been told 08007 ends the block with a ROLLBACK of its own, which succeeds.
+   */
   private Answer control(Statement.TransactionControl command) {
-    boolean mayMislead = transaction.failed() && piece.mayHaveCommitted();
+    boolean mayMislead = !(command instanceof Statement.Rollback) && transaction.failed() && piece.mayHaveCommitted();
     String tag = new TransactionCommands(session, this::commit).execute(command);
     if (mayMislead) {
       throw Effect.outcomeUnknown();
