@@ -113,7 +113,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               var input,
               var progress,
               var spare,
-              var chances, var alone) ->
+              var chances,
+              var alone) ->
           new BulkWrite(wrong, mode, indexes, overtaken, input, progress, spare, chances, alone);
     };
   }

@@ -1,8 +1,5 @@
 package turntable.engine.write;
 
-import turntable.engineapi.BulkWrite;
-import turntable.engine.write.seal.Sealing;
-import turntable.engineapi.StagedPart;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,11 +11,14 @@ import turntable.engine.write.bulk.BulkDraft;
 import turntable.engine.write.bulk.CatchUp;
 import turntable.engine.write.bulk.ChunkedWrite;
 import turntable.engine.write.rows.Changes;
+import turntable.engine.write.seal.Sealing;
 import turntable.engine.write.table.Locking;
+import turntable.engineapi.BulkWrite;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Ending;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SnapshotWrite;
+import turntable.engineapi.StagedPart;
 import turntable.engineapi.Values;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
@@ -44,7 +44,9 @@ final class SharedPath extends SnapshotPath {
   @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
   CompletableFuture<Reply> start() {
     CompletableFuture<Reply> reply = super.start();
-    return (request instanceof BulkWrite bulk ? bulk.alone() : request.ending() instanceof Ending.Commit)
+    return (request instanceof BulkWrite bulk
+                ? bulk.alone()
+                : request.ending() instanceof Ending.Commit)
             && reply.getNow(null) instanceof Reply.Written written
             && written.staged() instanceof StagedPart part
             && part.kind() == StagedPart.Kind.BULK

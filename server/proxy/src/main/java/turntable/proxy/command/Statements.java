@@ -346,7 +346,10 @@ public final class Statements {
    * client that has been told 08007 ends the block with a ROLLBACK of its own, which succeeds.
    */
   private Answer control(Statement.TransactionControl command) {
-    boolean mayMislead = !(command instanceof Statement.Rollback) && transaction.failed() && piece.mayHaveCommitted();
+    boolean mayMislead =
+        !(command instanceof Statement.Rollback)
+            && transaction.failed()
+            && piece.mayHaveCommitted();
     String tag = new TransactionCommands(session, this::commit).execute(command);
     if (mayMislead) {
       throw Effect.outcomeUnknown();

@@ -160,7 +160,8 @@ final class SnapshotWriting {
               draft,
               soFar == null ? BulkWrite.Progress.NONE : soFar.progress(),
               spare,
-              chances, write.isLone());
+              chances,
+              write.isLone());
     };
   }
 
