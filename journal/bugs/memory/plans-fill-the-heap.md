@@ -10,6 +10,6 @@ Found by a model tester of clients, in [the fix of a crash](plans-of-long-prepar
 
 **Cost.** A statement that is too long for the plan cache is bound again more often. A model tester saw such runs take 500 ms, where the worst had been 15. That tester's short rerun of the first case stalled neither build, so the cure is not confirmed on real processes.
 
-**Left.** A session's last prepared query keeps its plan until it runs. That is part of `uncounted-commands`.
+A session's last prepared query keeps its plan until it runs, and a long one is [charged for that](plans-of-long-prepared-statements.md).
 
 **Test.** `PreparedStatementsTest.theReleasedPlanOfALongStatementGoesBeforeTheHeapIsFull`, which failed before.

@@ -10,8 +10,9 @@ when the session prepares the next, or names a counted one. A higher charge was 
 
 **Cost.** A proxy that is short of memory binds long statements again.
 
-**Open,** as `uncounted-commands`. A prepared command that is no query or write keeps its syntax tree, at the same charge. No fix was tried.
-A `CREATE TABLE AS` of 20,000 rows is charged 240 kB for at least 640, so `PreparedStatementsTest` is expected to fail.
+**Commands, and the last query.** A prepared command that is no query or write keeps its syntax tree. A `CREATE TABLE AS` of 20,000 rows was charged 240 kB for at least 640.
+It is now charged 64 bytes more for each token, so a function's body, which is one token, costs what it did. A long query is charged for its plan until that is released.
+Releasing it at once was rejected, as the messages after a `Parse` go by that plan. `PreparedStatementsTest` has both.
 
 **Test.** `ManyLoadsTest.manyPreparedStatements`. A first form with long `VALUES` lists also ended the proxy, but took minutes.
 

@@ -111,4 +111,14 @@ public final class Parser {
     }
     return result;
   }
+
+  /** For a text that has been parsed, whose tree's size goes by this. */
+  public static long countTokens(String text) {
+    Lexer lexer = new Lexer(text);
+    long count = 0;
+    while (lexer.next().kind() != Token.Kind.END) {
+      count++;
+    }
+    return count;
+  }
 }

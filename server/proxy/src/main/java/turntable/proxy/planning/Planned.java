@@ -15,6 +15,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.PreparedText;
+import turntable.sql.memory.Charge;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
@@ -65,6 +66,8 @@ public final class Planned implements Prepared {
    * them.
    */
   private @Nullable WeakReference<CachedPlan> spare;
+
+  private @Nullable Runnable uncount;
 
   /** For a plan of {@link OpenInserts}: the client's own recipe, and its parameters' types. */
   record Written(Recipe recipe, List<SqlType> parameters) {}
@@ -248,6 +251,20 @@ public final class Planned implements Prepared {
     if (plan != null && recipe.form() instanceof StatementText.Plain(String bound)) {
       spare = PlanCache.admits(bound) ? null : new WeakReference<>(plan);
       plan = null;
+      stopCountingPlan();
+    }
+  }
+
+  /** The plan is in memory already, so this is never refused. */
+  void countPlanUntilReleased(Charge memory, long bytes) {
+    memory.overdraw(bytes);
+    uncount = () -> memory.remove(bytes);
+  }
+
+  void stopCountingPlan() {
+    if (uncount != null) {
+      uncount.run();
+      uncount = null;
     }
   }
 

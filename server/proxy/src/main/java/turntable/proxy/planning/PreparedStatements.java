@@ -15,6 +15,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
+import turntable.sql.parse.Parser;
 
 /** A session's statements by name. The empty name is replaced freely. */
 public final class PreparedStatements {
@@ -31,6 +32,11 @@ public final class PreparedStatements {
 
   /** The text and its literals. See {@link #turnTo} for its plan. */
   private static final int BYTES_PER_CHARACTER = 3;
+
+  private static final int PLAN_BYTES_PER_CHARACTER = 19;
+
+  /** A command keeps its syntax tree, in which a token is about a node and a string. */
+  private static final int BYTES_PER_TOKEN = 64;
 
   private final Map<String, Prepared> byName = new HashMap<>();
   private final Map<String, String> commands = new HashMap<>();
@@ -63,6 +69,12 @@ public final class PreparedStatements {
       memory.add(bytesOf(statement));
       counted.add(name);
     }
+    if (statement instanceof Planned planned
+        && planned.plan() != null
+        && planned.text().length() > MAX_SHORT_LENGTH) {
+      planned.countPlanUntilReleased(
+          memory, (long) PLAN_BYTES_PER_CHARACTER * planned.text().length());
+    }
     byName.put(name, statement);
     if (!name.isEmpty()) {
       times.put(name, Session.now());
@@ -81,7 +93,11 @@ public final class PreparedStatements {
   }
 
   private static long bytesOf(Prepared statement) {
-    return BYTES_PER_STATEMENT + (long) BYTES_PER_CHARACTER * statement.text().length();
+    return BYTES_PER_STATEMENT
+        + (long) BYTES_PER_CHARACTER * statement.text().length()
+        + (statement instanceof Prepared.Utility
+            ? BYTES_PER_TOKEN * Parser.countTokens(statement.text())
+            : 0);
   }
 
   public Prepared get(String name) {
@@ -126,6 +142,9 @@ public final class PreparedStatements {
     Prepared closed = byName.remove(name);
     if (closed != null && counted.remove(name)) {
       memory.remove(bytesOf(closed));
+      if (closed instanceof Planned planned) {
+        planned.stopCountingPlan();
+      }
     }
   }
 

@@ -57,7 +57,7 @@ class CarriedStateTest {
         Arguments.of(
             Planned.class,
             "text recipe literals query tableIds boundParameters fields written prepared described",
-            "plan spare resultOpen invalid callsRoutines"),
+            "plan spare uncount resultOpen invalid callsRoutines"),
         Arguments.of(Portals.class, "byName", "inner memory bytes opened openedBeforeTransaction"),
         Arguments.of(
             Portal.class,

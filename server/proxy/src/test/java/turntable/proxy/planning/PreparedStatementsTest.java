@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.metadata.Entries;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
@@ -28,7 +27,6 @@ class PreparedStatementsTest {
   private static final long LEAST_OBJECT_BYTES = 16;
 
   @Test
-  @ExpectedToFail(value = "uncounted-commands", withExceptions = AssertionError.class)
   void aCommandIsChargedForItsSyntaxTree() throws ReflectiveOperationException {
     String text = "CREATE TABLE t AS VALUES " + "(1),".repeat(20_000) + "(1)";
     Statement tree = Parser.parseStatement(text);
@@ -41,6 +39,25 @@ class PreparedStatementsTest {
     long charged = MemoryAccount.ofHeap().used() - before;
     statements.discard();
     assertThat(charged).isGreaterThanOrEqualTo(LEAST_OBJECT_BYTES * objects.size());
+  }
+
+  @Test
+  void aLongQueryIsChargedForItsPlanUntilThatIsReleased() {
+    for (String name : List.of("", "named")) {
+      PreparedStatements statements = new PreparedStatements();
+      String text = "VALUES " + "(1),".repeat(20_000) + "(1)";
+      Planned ran = planned(text);
+      Planned idle = planned(text);
+      long before = MemoryAccount.ofHeap().used();
+      statements.put(name, ran);
+      long withPlan = MemoryAccount.ofHeap().used() - before;
+      ran.releasePlan();
+      assertThat(MemoryAccount.ofHeap().used() - before).isPositive().isLessThan(withPlan / 4);
+      statements.close(name);
+      statements.put(name, idle);
+      statements.close(name);
+      assertThat(MemoryAccount.ofHeap().used()).isEqualTo(before);
+    }
   }
 
   @Test
