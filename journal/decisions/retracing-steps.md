@@ -21,10 +21,18 @@ A step that nothing has read gives back everything, if the plan would have come 
 | The step ran | It answers by |
 | --- | --- |
 | On an engine (`StepOnEngine`) | A second run on any node, which takes no lock, stages nothing and cannot draw (`RetracedStep`). Its input comes row by row and is counted (`CountedRows`). |
-| In the proxy (`StepInProxy`) | The marks that its rows have anyway. It may have called routines, so it never runs again. Each row that it asks for is noted as a draw from a made-up sequence. |
+| In the proxy (`StepInProxy`) | The marks that its rows have anyway. It may have called routines, so it never runs again. Each row that it asks for is noted as a draw from a made-up sequence. A query that an engine runs for it is retraced (`TracedPiece`). |
 | In a piece | The piece is refused, and runs statement by statement |
 
-A statement that succeeds pays for one more field in each step's reply: the ranges that it drew, and its seeds.
+A statement that succeeds pays for one more field in each step's reply: the ranges that it drew, and its seeds. A few rare forms pay a round trip for each row, since no count would be right for them:
+
+| After an earlier step has drawn | It then |
+| --- | --- |
+| A subquery for each row reads that step, and may stop early. The kernel would read all its rows once. | Takes turns (`StepInputs.escapesCounting`) |
+| A write with triggers or functions reads that step in `RETURNING` or `DO UPDATE` | Takes turns |
+| Such a write reads that step, and its `RETURNING` may fail or the proxy computes its `DO UPDATE` | Writes row by row |
+
+So does such a write in `WITH` whose `RETURNING` has an effect. The turns showed another bug: a step that took them left `RETURNING` and `DO UPDATE` to its writer, which has none of the rows that come by turns.
 
 **No value twice.** All goes through the session's `DrawLog`, and so through the catalog's test that the sequence still stands at the end of one unbroken range.
 A second run is only a question, so it may be sent twice. It counts only if it gives the same error, or rows with the same digest. Rows that are read where nothing counts them are all taken as seen.
@@ -55,12 +63,10 @@ In each of these cases the values leave a gap.
 | A notice or `currval` may have shown a later value | It must not be given twice. |
 | The reader is a join, as in `UPDATE ... FROM w` | PostgreSQL has no one answer. With nine rows and a bad third, 15.20 used three values under a nested loop, and nine under a hash join. Turntable hashes them. |
 
-These could be cured, and were left as too rare for their code:
+The clock's readings are recorded up to 1,048,576 for each place, which is a stated limit. Any number needs a bound, as they take memory.
 
-- The clock's readings are recorded up to 1,048,576 for each place.
-- On real Spark, a write that failed by chance keeps its values if eight second runs all pass. A step that Spark ran with random values cannot be retraced.
-- Rows that a subquery in `RETURNING` or `DO UPDATE` reads are all taken as seen. So are those that an update or a delete with triggers or functions reads.
-- A write with triggers keeps its values if its `RETURNING` has an effect and is computed after all its rows.
-- An upsert whose `DO UPDATE` calls a stored function, and which goes in lots, has asked for the whole lot.
+Real Spark splits a query among tasks that call `random()` in no fixed order, so no seed says which row got which value, and its run cannot be repeated. A write that failed there by chance
+takes the error of a second run on new values, and keeps its values if eight such runs all pass. A step that Spark ran with random values keeps its values, and those of the steps that it read.
+The only exact way would be to keep all such statements off Spark, also those that succeed. None of this has been run on Spark.
 
 **Test.** `cases/failing-steps.txt` and `cases/failing-writes.txt`.

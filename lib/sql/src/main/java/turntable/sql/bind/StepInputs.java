@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import turntable.sql.bind.WriteSteps.Step;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
@@ -19,7 +21,16 @@ public final class StepInputs {
   private final Set<Integer> found = new LinkedHashSet<>();
   private final Map<Integer, Plan> unreadDefinitions = new HashMap<>();
 
-  private StepInputs() {}
+  /** {@code required} if a condition holds only with it, or only without it. */
+  private record Subquery(Expr value, Plan query, boolean required) {}
+
+  private final Predicate<Subquery> entered;
+  private int depth;
+
+  /** It passes over the outermost subqueries that fail this test. */
+  private StepInputs(Predicate<Subquery> entered) {
+    this.entered = entered;
+  }
 
   public static Set<Integer> readBy(BoundStatement step) {
     return readBy(step.program().queries());
@@ -30,27 +41,74 @@ public final class StepInputs {
   }
 
   private static Set<Integer> readBy(List<Plan> queries) {
-    StepInputs inputs = new StepInputs();
+    StepInputs inputs = new StepInputs(_ -> true);
     queries.forEach(inputs::walk);
     return inputs.found;
   }
 
-  /** Those that only the query for its rows reads, from a list that is complete when it starts. */
-  public static Set<Integer> readByRows(Step step) {
+  /**
+   * Those of which it can be told how many rows the step has asked for. The proxy computes
+   * RETURNING late, and would have to lock the rows of a join one by one.
+   */
+  public static Set<Integer> countable(Step step, boolean inProxy) {
     Program<Plan> program = step.statement().program();
     Set<Integer> inputs = readBy(step.statement());
     if (program instanceof Program.Write<Plan> write) {
-      List<Plan> others = new ArrayList<>();
-      others.add(write.returning());
-      others.add(write.onConflict() == null ? null : write.onConflict().update());
-      others.removeIf(query -> query == null);
-      inputs.removeAll(readBy(others));
       if (write.command().locksOnly() || write.subqueryLock() != null) {
         inputs.clear();
+      } else if (inProxy) {
+        inputs.removeAll(readAfterChanges(write));
+        if (write.command() != Program.Command.INSERT) {
+          StepInputs joined = new StepInputs(_ -> false);
+          joined.walk(write.changes());
+          inputs.removeAll(joined.found);
+        }
       }
     }
     inputs.removeAll(LateRows.readBy(program.queries()));
     return inputs;
+  }
+
+  /** Those that RETURNING or DO UPDATE reads. */
+  public static Set<Integer> readAfterChanges(Program.Write<Plan> write) {
+    Program.OnConflict<Plan> onConflict = write.onConflict();
+    return readBy(
+        Stream.concat(
+                Stream.ofNullable(write.returning()),
+                Stream.ofNullable(onConflict == null ? null : onConflict.update()))
+            .toList());
+  }
+
+  /** Whether only turns can keep some step from drawing ahead of a reader that fails. */
+  public static boolean anyEscapesCounting(List<Step> steps) {
+    return steps.stream().anyMatch(StepInputs::escapesCounting)
+        && steps.stream()
+            .anyMatch(step ->
+                step.feeds() >= 0 && !SharedDraws.draws(step.statement().program()).isEmpty());
+  }
+
+  /**
+   * Whether it reads an earlier step's rows where a count would be wrong: in a subquery for each
+   * row that may stop early, or in the proxy after its changes.
+   */
+  static boolean escapesCounting(Step step) {
+    Program<Plan> program = step.statement().program();
+    StepInputs stopping = new StepInputs(StepInputs::mayStopForEachRow);
+    StepInputs joined = new StepInputs(_ -> false);
+    program.queries().forEach(stopping::walk);
+    program.queries().forEach(joined::walk);
+    return !joined.found.containsAll(stopping.found)
+        || (program instanceof Program.Write<Plan> write
+            && Pieces.areNeeded(step.statement())
+            && !readAfterChanges(write).isEmpty());
+  }
+
+  /** PostgreSQL makes a join of an EXISTS that a WHERE requires. */
+  private static boolean mayStopForEachRow(Subquery subquery) {
+    boolean[] limited = {false};
+    Plans.forEach(subquery.query(), node -> limited[0] |= node instanceof Plan.Limit);
+    return !Plans.freeColumns(subquery.query()).isEmpty()
+        && (limited[0] || (subquery.value() instanceof Expr.Exists && !subquery.required()));
   }
 
   /** In the order in which they would end, if each ran whole when its first row is asked for. */
@@ -80,19 +138,22 @@ public final class StepInputs {
           walk(unreadDefinitions.remove(scan.id()));
       default -> {
         Plans.children(node).forEach(this::walk);
-        Plans.expressions(node).forEach(this::walk);
+        Plans.expressions(node).forEach(expr -> walk(expr, node instanceof Plan.Filter));
       }
     }
   }
 
-  private void walk(Expr expr) {
+  private void walk(Expr expr, boolean required) {
     if (expr instanceof Expr.Parameter parameter && parameter.type().equals(WriteSteps.ROWS)) {
       found.add(parameter.index());
     }
-    Exprs.children(expr).forEach(this::walk);
+    boolean passesOn = required && (expr instanceof Expr.And || expr instanceof Expr.Not);
+    Exprs.children(expr).forEach(child -> walk(child, passesOn));
     Plan query = Exprs.subquery(expr);
-    if (query != null) {
+    if (query != null && (depth > 0 || entered.test(new Subquery(expr, query, required)))) {
+      depth++;
       walk(query);
+      depth--;
     }
   }
 }

@@ -71,7 +71,9 @@ final class StepTurns {
 
   /** The same steps, with their turns. */
   static List<Step> assigned(List<Step> steps) {
-    return WriteSteps.shareSequence(steps) || steps.stream().anyMatch(StepTurns::runsCode)
+    return WriteSteps.shareSequence(steps)
+            || steps.stream().anyMatch(StepTurns::runsCode)
+            || StepInputs.anyEscapesCounting(steps)
         ? new StepTurns(steps).assign()
         : steps;
   }
@@ -99,7 +101,8 @@ final class StepTurns {
   private static boolean notices(Step watcher, Step other) {
     boolean writes = other.statement().program() instanceof Program.Write && !other.locksOnly();
     return (runsCode(watcher) && (writes || runsCode(other) || asksLastValue(other)))
-        || ((runsCode(watcher) || asksLastValue(watcher)) && draws(other));
+        || ((runsCode(watcher) || asksLastValue(watcher) || StepInputs.escapesCounting(watcher))
+            && draws(other));
   }
 
   private void walk(Plan node, Reading how, Map<Integer, List<Reading>> ofShared) {

@@ -160,6 +160,7 @@ final class WriteDivider {
         && (byTurns
             || RoutineCall.anyVolatileIn(write.violations())
             || reads(update, Source.Role.SAVED)
+            || reads(update, Source.Role.SUPPLIED)
             || (computes && reads(update, Source.Role.TABLE)))) {
       return forTriggers(write);
     }
@@ -168,6 +169,7 @@ final class WriteDivider {
             || byTurns
             || drawsLate
             || reads(write.returning(), Source.Role.SAVED)
+            || reads(write.returning(), Source.Role.SUPPLIED)
             || (computes && reads(write.returning(), Source.Role.TABLE))
             || (computes && onConflict != null && onConflict.update() != null)
             || write.enclosed()

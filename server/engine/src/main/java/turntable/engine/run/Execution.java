@@ -351,6 +351,9 @@ public final class Execution {
 
   public BatchStream open(
       PlannedQuery query, IntFunction<DataSource> data, Environment environment) {
+    if (onlyDraws != null) {
+      return query.singly().open(data, parameters, environment);
+    }
     long profile = job.terms().profile();
 
     return (profile == 0 ? query : services.profiles().watched(profile, query, data))

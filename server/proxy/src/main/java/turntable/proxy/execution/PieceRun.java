@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -56,6 +57,7 @@ final class PieceRun implements AutoCloseable {
   private Invocation begun;
 
   private boolean started;
+  private @Nullable StepInProxy step;
 
   PieceRun(
       StatementHost host,
@@ -110,6 +112,7 @@ final class PieceRun implements AutoCloseable {
         new PieceRun(
             host, engines, query, invocation.parameters(), host.environment(query.entries()))) {
       StepInProxy step = StepInProxy.of(invocation);
+      run.tracedBy(step);
       List<@Nullable Object[]> rows =
           run.open(requireNonNull(run.plan.bound().here().rows()), Map.of())
               .shownTo(
@@ -119,6 +122,14 @@ final class PieceRun implements AutoCloseable {
               .atLeast(invocation.wantedRows());
       return run.answer(rows, rows.size(), invocation);
     }
+  }
+
+  void tracedBy(@Nullable StepInProxy traced) {
+    step = traced;
+  }
+
+  @Nullable StepInProxy step() {
+    return step;
   }
 
   /** Counts memory that the run keeps until its end. */
@@ -212,15 +223,18 @@ final class PieceRun implements AutoCloseable {
               .mapToObj(requireNonNull(piece.point()).tables()::get)
               .mapToLong(head -> head == null ? Batches.ROWS : head.rows())
               .sum();
-      return new Lots(
-          plan.bound().sources().get(slot).types(),
-          rows,
-          () -> ValueRows.of(engines.dispatchPart(piece, invocation(List.of(), null))));
+      return new Lots(plan.bound().sources().get(slot).types(), rows, () -> rowsOf(piece));
     }
     Source.Role role = whole.sources().get(slot).role();
     return role == Source.Role.SYSTEM
         ? LocalQuery.systemView(whole.relations().get(slot), host, environment)
         : given.getOrDefault(role, new MemorySource(List.of()));
+  }
+
+  private ValueRows rowsOf(Confirmed piece) {
+    Function<Invocation, ValueRows> open = call -> ValueRows.of(engines.dispatchPart(piece, call));
+    Invocation call = invocation(List.of(), null);
+    return step == null ? open.apply(call) : step.rowsOf(piece.plan(), call, open);
   }
 
   /** Rows that come as values. */

@@ -51,6 +51,7 @@ import turntable.sql.SqlState;
 import turntable.sql.bind.KeyShift;
 import turntable.sql.bind.Pieces;
 import turntable.sql.bind.SharedDraws;
+import turntable.sql.bind.StepInputs;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
@@ -107,6 +108,7 @@ final class PiecedWrite {
   private final LongSet ownStamps = new LongOpenHashSet();
   private long sentRows;
   private final PieceRun run;
+  private final @Nullable StepInProxy step;
   final PiecedPlan plan;
   private final Pieces.Here here;
   private final BiFunction<Confirmed, Invocation, Result> writer;
@@ -126,7 +128,7 @@ final class PiecedWrite {
   private @Nullable List<@Nullable Object[]> answered;
 
   private Predicate<@Nullable Object[]> locksForUpdate = _ -> false;
-  private @Nullable StepInProxy step;
+
   private KeyShifts shifts = KeyShifts.NONE;
   private boolean sentAny;
   private boolean computedAll;
@@ -148,6 +150,7 @@ final class PiecedWrite {
     this.host = host;
     this.confirmed = confirmed;
     this.run = run;
+    this.step = run.step();
     this.writer = writer;
     this.plan = run.plan;
     this.pieces = plan.bound();
@@ -163,8 +166,10 @@ final class PiecedWrite {
             || (draws && program.onConflict() != null && program.onConflict().update() != null)
             || (asks
                 && (program.fires() != null
+                    || !StepInputs.readAfterChanges(program).isEmpty()
                     || program.forEachRow().stream().skip(1).anyMatch(SharedDraws::anyIn)))
             || Pieces.returnsRowByRow(program)
+            || (step != null && !program.command().locksOnly() && returningMindsItsRow(step))
             || (computesPicked() && SharedDraws.anyIn(program.changes()))
             || (here.rows() != null && Pieces.drawsByTurns(program) && drawsForEachRow())
             || (!program.enclosed()
@@ -173,6 +178,7 @@ final class PiecedWrite {
     this.upsertsInLots =
         program.fires() == null
             && early == null
+            && (step == null || !step.countsRows())
             && !RoutineCall.anyVolatileIn(here.violations())
             && !mindsItsTurn(here.onConflict())
             && program.strength() == Program.Strength.NO_KEY_UPDATE
@@ -208,13 +214,9 @@ final class PiecedWrite {
             confirmed,
             invocation.parameters(),
             host.environment(confirmed.entries()))) {
+      run.tracedBy(StepInProxy.of(invocation));
       PiecedWrite write =
           new PiecedWrite(host, confirmed, run, false, invocation.wantedRows(), early, writer);
-      Plan returning = write.here.returning();
-      // Unless it is computed with each row, RETURNING has its effects after their traces.
-      if (write.rowByRow || returning == null || !Plans.anyExpression(returning, Pace::hasEffect)) {
-        write.step = StepInProxy.of(invocation);
-      }
       try {
         long count = write.writeAll(sinks.apply(write), invocation.supplied());
         return run.answer(write.answer(null), count, invocation);
@@ -269,6 +271,14 @@ final class PiecedWrite {
   private boolean drawsForEachRow() {
     return Stream.<@Nullable Plan>of(here.rows(), here.onConflict(), here.returning())
         .anyMatch(query -> query != null && SharedDraws.anyIn(query));
+  }
+
+  /** After all rows, RETURNING would come too late for the {@link Traces} that a step keeps. */
+  private boolean returningMindsItsRow(StepInProxy traced) {
+    Plan returning = here.returning();
+    return returning != null
+        && ((traced.feedsOthers() && Plans.anyExpression(returning, Pace::hasEffect))
+            || (traced.countsRows() && mayFail(returning)));
   }
 
   private static boolean mayFail(@Nullable Plan returning) {

@@ -2,15 +2,19 @@ package turntable.proxy.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.ReadPoint;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.execution.TracedStep.Reach;
 import turntable.proxy.plan.CachedPlan;
@@ -19,8 +23,6 @@ import turntable.proxy.session.StatementHost;
 import turntable.sql.SqlException;
 import turntable.sql.bind.StepInputs;
 import turntable.sql.bind.WriteSteps;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
 
 /**
  * Gives back what the steps of a failed statement drew for rows that no later step had asked for.
@@ -30,7 +32,7 @@ import turntable.sql.plan.Program;
 final class StepDraws implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StepDraws.class);
 
-  private static final int ALL = Integer.MAX_VALUE;
+  private static final int ALL = Reach.ALL;
 
   private static final class Run {
     final TracedStep traced;
@@ -70,49 +72,53 @@ final class StepDraws implements AutoCloseable {
             && host.services().dispatcher().division().isThird();
   }
 
-  /** The call for a step that begins now, by this plan. */
-  Invocation begin(CachedPlan.Step step, CachedPlan plan, Invocation invocation) {
+  /** The call for a step that begins now, as {@code own}. */
+  Invocation begin(CachedPlan.Step step, Confirmed own, Invocation invocation) {
+    return begin(step, own, invocation, CachedPlan::writes);
+  }
+
+  /** Likewise for one that takes only the call's parameters, and so traces none of its pieces. */
+  Invocation beginInTurns(CachedPlan.Step step, Confirmed own, Invocation invocation) {
+    return begin(step, own, invocation, _ -> true);
+  }
+
+  private Invocation begin(
+      CachedPlan.Step step, Confirmed own, Invocation invocation, Predicate<CachedPlan> untraced) {
     if (!mayHaveAny) {
       return invocation;
     }
+    CachedPlan plan = own.plan();
+    ReadPoint point = requireNonNull(confirmed.point());
+    Supplier<QueryView> views =
+        own.runner() instanceof QueryView view
+            ? view::copy
+            : host.transaction().work().viewLater(plan.statement(), point);
+    boolean counts = runs.values().stream().anyMatch(StepDraws::hasDrawn);
+    List<Integer> counted =
+        counts ? List.copyOf(StepInputs.countable(step.step(), plan.callsRoutines())) : List.of();
     TracedStep traced =
         plan.callsRoutines()
             ? new StepInProxy(
                 host,
+                step.step(),
                 invocation,
-                countableHere(step, plan),
-                (piece, call) -> onEngine(step, piece, call))
-            : onEngine(step, plan, invocation);
+                notReadBy(untraced, counted, plan),
+                (piece, call) -> new StepOnEngine(piece, call, counted, views, point))
+            : new StepOnEngine(plan, invocation, counted, views, point);
     boolean drivesOthers =
         invocation.parameters().stream().anyMatch(PutOffSteps.Asked.class::isInstance);
     runs.put(step, new Run(traced, Traces.now(host), drivesOthers));
     return traced.invocation();
   }
 
-  private StepOnEngine onEngine(CachedPlan.Step step, CachedPlan plan, Invocation call) {
-    ReadPoint point = requireNonNull(confirmed.point());
-    return new StepOnEngine(
-        plan,
-        call,
-        List.copyOf(StepInputs.readByRows(step.step())),
-        host.transaction().work().viewLater(plan.statement(), point),
-        point);
-  }
-
-  /**
-   * The parameters whose rows only the proxy reads. If it counted them, an update or a delete would
-   * lock its rows one by one, so that is taken to hash them all first.
-   */
-  private List<Integer> countableHere(CachedPlan.Step step, CachedPlan plan) {
-    Set<Integer> counted = StepInputs.readByRows(step.step());
-    if (plan.bound().program() instanceof Program.Write<Plan> write
-        && write.command() != Program.Command.INSERT) {
-      return List.of();
-    }
-    plan.pieces(host.services().dispatcher().division())
-        .sent()
-        .forEach(piece -> counted.removeAll(StepInputs.readBy(piece.bound())));
-    return List.copyOf(counted);
+  /** Leaves out the inputs that these pieces of the plan read. */
+  private List<Integer> notReadBy(
+      Predicate<CachedPlan> untraced, List<Integer> inputs, CachedPlan plan) {
+    List<Integer> left = new ArrayList<>(inputs);
+    plan.pieces(host.services().dispatcher().division()).sent().stream()
+        .filter(untraced)
+        .forEach(piece -> left.removeAll(StepInputs.readBy(piece.bound())));
+    return left;
   }
 
   void end(CachedPlan.Step step) {

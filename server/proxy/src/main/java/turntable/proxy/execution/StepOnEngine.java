@@ -57,7 +57,7 @@ final class StepOnEngine implements TracedStep {
         || !FailingRow.mayCause(first.toException())) {
       return Reach.UNKNOWN;
     }
-    Retrace.Tally tally = retrace(Long.MAX_VALUE, null);
+    Retrace.Tally tally = retrace(Long.MAX_VALUE, 0);
     return tally != null
             && tally.failure() != null
             && tally.failure().toException().saysTheSameAs(first.toException())
@@ -67,20 +67,30 @@ final class StepOnEngine implements TracedStep {
 
   @Override
   public Reach after(List<?> rows) {
-    return reach(retrace(rows.size(), rows), rows);
+    return after(rows.size(), widthOf(rows), digestOf(rows));
   }
 
   @Override
   public Reach atEnd(@Nullable List<?> rows) {
-    return reach(retrace(Long.MAX_VALUE, rows), rows);
+    return rows == null
+        ? reachOf(retrace(Long.MAX_VALUE, 0))
+        : after(Long.MAX_VALUE, widthOf(rows), digestOf(rows));
   }
 
-  private Reach reach(Retrace.@Nullable Tally tally, @Nullable List<?> rows) {
-    return tally != null
-            && tally.failure() == null
-            && (rows == null || tally.digest() == digestOf(rows))
+  /** When it had returned so many rows, or else ended. Their first columns have this digest. */
+  Reach after(long rows, int width, long digest) {
+    Retrace.Tally tally = retrace(rows, width);
+    return tally != null && tally.digest() == digest ? reachOf(tally) : Reach.UNKNOWN;
+  }
+
+  private Reach reachOf(Retrace.@Nullable Tally tally) {
+    return tally != null && tally.failure() == null
         ? new Reach(tally.untaken(), askedIn(tally))
         : Reach.UNKNOWN;
+  }
+
+  private static int widthOf(List<?> rows) {
+    return rows.isEmpty() ? 0 : ((List<?>) rows.getFirst()).size();
   }
 
   private static long digestOf(List<?> rows) {
@@ -96,12 +106,12 @@ final class StepOnEngine implements TracedStep {
         .collect(Collectors.toMap(index -> index, index -> tally.asked().getOrDefault(index, 0)));
   }
 
-  private Retrace.@Nullable Tally retrace(long wanted, @Nullable List<?> rows) {
+  private Retrace.@Nullable Tally retrace(long wanted, int width) {
     Retrace.Trail trail = last == null ? null : last.trail();
     if (trail == null) {
       return null;
     }
-    int width = rows == null || rows.isEmpty() ? 0 : ((List<?>) rows.getFirst()).size();
+
     Retrace.Now now = new Retrace.Now(trail, wanted, width, counted);
     try (QueryView view = views.get()) {
       return view.retrace(

@@ -11,6 +11,7 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.StatementHost;
+import turntable.sql.bind.StepInputs;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Trigger;
@@ -26,6 +27,7 @@ final class StepOrder {
     List<WriteSteps.Step> steps =
         confirmed.plan().steps().stream().map(CachedPlan.Step::step).toList();
     if (WriteSteps.shareSequence(steps)
+        || StepInputs.anyEscapesCounting(steps)
         || steps.stream().anyMatch(WriteSteps.Step::callsVolatile)) {
       return true;
     }

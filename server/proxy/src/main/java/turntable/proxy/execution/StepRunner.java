@@ -183,7 +183,7 @@ public final class StepRunner {
     Confirmed own = new Confirmed(plan, before, confirmed.point(), confirmed.entries());
     List<@Nullable Object> arguments =
         draws
-            .begin(step, plan, engines.invocation(argumentsOf(plan), List.of(), null))
+            .beginInTurns(step, own, engines.invocation(argumentsOf(plan), List.of(), null))
             .parameters();
     ValueRows rows =
         plan.writes()
@@ -356,7 +356,7 @@ public final class StepRunner {
         binary == null
             ? engines.invocation(arguments, List.of(), null).forValues().wanting(wanted)
             : engines.invocation(arguments, binary, null);
-    invocation = traced == null ? invocation : draws.begin(traced, plan, invocation);
+    invocation = traced == null ? invocation : draws.begin(traced, step, invocation);
     if (!plan.writes()) {
       Result result = engines.dispatchStep(step, invocation);
       return early == null ? result : Writes.shown(result, early);

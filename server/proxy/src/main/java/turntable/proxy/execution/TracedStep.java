@@ -15,6 +15,7 @@ sealed interface TracedStep permits StepOnEngine, StepInProxy {
    *     all of any that is left out.
    */
   record Reach(Map<Long, Long> unneeded, Map<Integer, Integer> asked) {
+    static final int ALL = Integer.MAX_VALUE;
     static final Reach UNKNOWN = new Reach(Map.of(), Map.of());
   }
 
