@@ -37,6 +37,20 @@ and changed that every two seconds in the same processes. Cells are the members'
 
 The price falls on a few hurried clients of a full machine. In single windows, eight in a closed loop went from 4,500 to 3,100 commits a second. One went from 590 to 540 and 200 stayed at 42,000, which is within the noise.
 
+## A fixed turn under load
+
+Under the main job these turns hardly ever ran their length. Every transfer's commit came from a proxy and was hurried, an engine's four places were soon taken,
+and 16 commands gather in 2.7 ms at 50,000 statements/s. A prototype with a turn of 4 ms for everyone took 21 to 25% off the catalog. The rule is now as near to that as its victims allow:
+
+| Change | Who is spared, and how |
+| --- | --- |
+| The turn is 4 ms from 40% load on, and ends at 64 commands | Light load: it is still nothing below 15%, and 0.5 ms for each usual companion |
+| It also ends once three quarters of the largest recent crowd are waiting | Closed loops. Their crowd is their number, and the rest can send nothing. Random arrivals seldom reach the mark, since a crowd includes the entry that is being replicated. |
+| A proxy's commit is hurried only if someone waits for its locks | A busy row's holders. The first waiter may sit out one turn, and the next holder is hurried. |
+
+A client's last place still hurries, so a turn ends once one client has sent four batches. Twelve places were tried. In the simulation a relay then sent the leader more packets than its test allows,
+and some commits waited 50 ms when the leader made way. Four batches are 8 ms of one loop's rounds.
+
 ## The sync
 
 A C program, 1,000 syncs each, two runs. Cells are µs of processor time.

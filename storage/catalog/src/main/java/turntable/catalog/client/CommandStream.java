@@ -1,5 +1,7 @@
 package turntable.catalog.client;
 
+import org.jspecify.annotations.Nullable;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +28,13 @@ public final class CommandStream {
   /** A batch outlives any one caller's deadline; the link bounds each attempt. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
-  private record Noted(Command command, List<Notice> notices) {}
+  private record Noted(Command command, List<Notice> notices) {
+    /** A session's commit has notices if others wait for its locks. Other commands do not say. */
+    boolean mayHoldOthersUp() {
+      Commit commit = commitOf(command);
+      return commit == null || !commit.changes().isEmpty() || !notices.isEmpty();
+    }
+  }
 
   private final Batcher<Noted, Command.Result> batcher;
 
@@ -60,7 +68,7 @@ public final class CommandStream {
                     new Request.Submit(
                         view.term(),
                         new Request.Commands(commands),
-                        last || link.servesSessions(),
+                        last || (link.servesSessions() && batch.stream().anyMatch(Noted::mayHoldOthersUp)),
                         notices,
                         link.witness().seen()),
                     link.scheduler().after(MAX_WAIT));
@@ -74,14 +82,7 @@ public final class CommandStream {
               @Override
               public long weight(Noted noted) {
                 long bytes = COMMAND_BYTES;
-                Commit commit =
-                    switch (noted.command()) {
-                      case Command.Write write -> write.commit();
-                      case Command.WriteUnderLocks write -> write.commit();
-                      case Command.WriteAdding write -> write.commit();
-                      case Command.WriteAndFlip write -> write.commit();
-                      default -> null;
-                    };
+                Commit commit = commitOf(noted.command());
                 if (commit != null) {
                   bytes += COMMAND_BYTES * commit.changes().size() + commit.entryBytes();
                   for (Part part : commit.parts()) {
@@ -101,6 +102,16 @@ public final class CommandStream {
                 return bytes;
               }
             });
+  }
+
+  private static @Nullable Commit commitOf(Command command) {
+    return switch (command) {
+      case Command.Write write -> write.commit();
+      case Command.WriteUnderLocks write -> write.commit();
+      case Command.WriteAdding write -> write.commit();
+      case Command.WriteAndFlip write -> write.commit();
+      default -> null;
+    };
   }
 
   public CompletableFuture<Command.Result> submit(
