@@ -1,13 +1,12 @@
 package turntable.catalog.client;
 
-import org.jspecify.annotations.Nullable;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Notice;
@@ -68,7 +67,9 @@ public final class CommandStream {
                     new Request.Submit(
                         view.term(),
                         new Request.Commands(commands),
-                        last || (link.servesSessions() && batch.stream().anyMatch(Noted::mayHoldOthersUp)),
+                        last
+                            || (link.servesSessions()
+                                && batch.stream().anyMatch(Noted::mayHoldOthersUp)),
                         notices,
                         link.witness().seen()),
                     link.scheduler().after(MAX_WAIT));

@@ -22,7 +22,7 @@ public final class Audit {
     try (Books.Read read = books.read();
         Statement statement = connection.createStatement()) {
       Map<Long, Effect> changed = changedRows(statement, table);
-      Map<Long, Expectation> expected = read.expectations(1, Long.MAX_VALUE, id -> id);
+      Map<Long, Expectation> expected = read.expectations(1, Long.MAX_VALUE);
       changed.keySet().forEach(id -> expected.putIfAbsent(id, new Expectation()));
       expected.forEach((id, expectation) ->
           expectation.verify(

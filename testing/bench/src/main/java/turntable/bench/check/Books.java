@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -15,8 +14,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongFunction;
-import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.data.LedgerTable;
 
@@ -30,7 +30,8 @@ public final class Books {
   private static final int IDS_PER_PAGE = 64;
 
   private final LedgerTable table;
-  private final NavigableMap<Long, Page> pages = new ConcurrentSkipListMap<>();
+  private final AtomicReferenceArray<@Nullable Page> loadedPages;
+  private final NavigableMap<Long, Page> laterPages = new ConcurrentSkipListMap<>();
   private final NavigableSet<Long> openReads = new ConcurrentSkipListSet<>();
   private final Queue<Write> deletable = new ConcurrentLinkedQueue<>();
   private final AtomicLong clock = new AtomicLong();
@@ -106,9 +107,9 @@ public final class Books {
     }
 
     public void refused() {
-      pages.computeIfPresent(
-          id / IDS_PER_PAGE,
-          (_, page) ->
+      changePage(
+          id,
+          page ->
               new Page(
                   page.settled,
                   page.recent.stream().filter(write -> !write.equals(this)).toList()));
@@ -122,29 +123,27 @@ public final class Books {
 
     private Read() {}
 
-    /**
-     * What the read should show for each group of the ids from {@code first} to {@code last} that
-     * had a write.
-     */
-    public Map<Long, Expectation> expectations(long first, long last, LongUnaryOperator groupOf) {
-      Long2ObjectMap<Expectation> groups = new Long2ObjectOpenHashMap<>(2);
-      LongFunction<Expectation> of =
-          id -> groups.computeIfAbsent(groupOf.applyAsLong(id), (long _) -> new Expectation());
-      for (Page page :
-          pages.subMap(first / IDS_PER_PAGE, true, last / IDS_PER_PAGE, true).values()) {
-        long[] sums = page.settled;
-        for (int at = 0; at < sums.length; at += Page.FIELDS) {
-          if (sums[at] >= first && sums[at] <= last) {
-            of.apply(sums[at]).add(new Effect(sums[at + 1], sums[at + 2], sums[at + 3]), true);
-          }
-        }
-        for (Write write : page.recent) {
-          if (write.id >= first && write.id <= last) {
-            of.apply(write.id).add(write.effect, write.acknowledgedAt < startedAt);
-          }
+    /** The writes to the ids from {@code first} to {@code last} that have been sent by now. */
+    public Writes writes(long first, long last) {
+      List<Page> pages = new ArrayList<>();
+      long number = first / IDS_PER_PAGE;
+      for (; number <= last / IDS_PER_PAGE && number < loadedPages.length(); number++) {
+        Page page = loadedPages.get((int) number);
+        if (page != null) {
+          pages.add(page);
         }
       }
-      return groups;
+      if (number <= last / IDS_PER_PAGE) {
+        laterPages.subMap(number, true, last / IDS_PER_PAGE, true).values().forEach(pages::add);
+      }
+      return new Writes(pages, first, last, startedAt);
+    }
+
+    /** What the read should show for each of those ids that had a write. */
+    public Long2ObjectMap<Expectation> expectations(long first, long last) {
+      Long2ObjectMap<Expectation> rows = new Long2ObjectOpenHashMap<>(2);
+      writes(first, last).addTo(id -> rows.computeIfAbsent(id, (long _) -> new Expectation()));
+      return rows;
     }
 
     public void verifySweeps(long seen) {
@@ -167,8 +166,41 @@ public final class Books {
     }
   }
 
+  /** What one read must and may show. Later writes do not change it. */
+  public static final class Writes {
+    private final List<Page> pages;
+    private final long first;
+    private final long last;
+    private final long readAt;
+
+    private Writes(List<Page> pages, long first, long last, long readAt) {
+      this.pages = pages;
+      this.first = first;
+      this.last = last;
+      this.readAt = readAt;
+    }
+
+    /** Adds each write to the expectation that covers its id. */
+    public void addTo(LongFunction<Expectation> covering) {
+      for (Page page : pages) {
+        long[] sums = page.settled;
+        for (int at = 0; at < sums.length; at += Page.FIELDS) {
+          if (sums[at] >= first && sums[at] <= last) {
+            covering.apply(sums[at]).addCertain(sums[at + 1], sums[at + 2], sums[at + 3]);
+          }
+        }
+        for (Write write : page.recent) {
+          if (write.id >= first && write.id <= last) {
+            covering.apply(write.id).add(write.effect, write.acknowledgedAt < readAt);
+          }
+        }
+      }
+    }
+  }
+
   public Books(LedgerTable table) {
     this.table = table;
+    this.loadedPages = new AtomicReferenceArray<>(Math.toIntExact(table.rows() / IDS_PER_PAGE + 1));
     this.lastId = new AtomicLong(table.rows());
   }
 
@@ -187,11 +219,20 @@ public final class Books {
     long now = clock.get() + 1;
     long oldestRead = Math.min(now, requireNonNullElse(openReads.ceiling(0L), now));
     Write write = new Write(id, effect);
-    pages.compute(
-        id / IDS_PER_PAGE,
-        (_, page) -> requireNonNullElse(page, Page.UNWRITTEN).with(write, oldestRead));
+    changePage(id, page -> page.with(write, oldestRead));
     lastId.accumulateAndGet(id, Math::max);
     return write;
+  }
+
+  private void changePage(long id, UnaryOperator<Page> change) {
+    long number = id / IDS_PER_PAGE;
+    if (number < loadedPages.length()) {
+      loadedPages.updateAndGet(
+          (int) number, page -> change.apply(requireNonNullElse(page, Page.UNWRITTEN)));
+    } else {
+      laterPages.compute(
+          number, (_, page) -> change.apply(requireNonNullElse(page, Page.UNWRITTEN)));
+    }
   }
 
   public long newId() {

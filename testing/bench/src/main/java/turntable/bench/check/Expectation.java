@@ -15,18 +15,29 @@ public final class Expectation {
    */
   private static final int MAX_OUTCOMES = 1 << 10;
 
-  private Effect certain = Effect.NONE;
+  // The sums of the writes that must show.
+  private long rows;
+  private long revisions;
+  private long balance;
+
   private final List<Effect> possible = new ArrayList<>(0);
 
   void add(Effect effect, boolean sure) {
     if (sure) {
-      certain = certain.plus(effect);
+      addCertain(effect.rows(), effect.revisions(), effect.balance());
     } else {
       possible.add(effect);
     }
   }
 
+  void addCertain(long moreRows, long moreRevisions, long moreBalance) {
+    rows += moreRows;
+    revisions += moreRevisions;
+    balance += moreBalance;
+  }
+
   public void verify(Effect seen, Supplier<String> what) {
+    Effect certain = new Effect(rows, revisions, balance);
     if (!allows(seen.plus(certain.negated()))) {
       throw new WrongAnswer(
           what.get()

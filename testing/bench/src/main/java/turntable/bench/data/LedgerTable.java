@@ -25,7 +25,7 @@ public record LedgerTable(
   public static final List<String> STATUSES =
       List.of("failed", "held", "paid", "pending", "refunded");
 
-  private static final long MODULUS = 1_000_003;
+  private static final int MODULUS = 1_000_003;
 
   /** Multiplying by the first, modulo the prime second, scatters ids and keeps them distinct. */
   private static final long SCATTER = 2_654_435_761L;
@@ -57,15 +57,43 @@ public record LedgerTable(
     return new Row((int) ((linear * linear + id) % MODULUS));
   }
 
+  /** The noise of so many rows in a row. It is quadratic in the id, so two additions give each. */
+  public void noises(long first, int[] into, int count) {
+    int noise = row(first).noise;
+    int step = Math.floorMod(row(first + 1).noise - noise, MODULUS);
+    int growth = Math.floorMod(row(first + 2).noise - noise - 2 * step, MODULUS);
+    for (int i = 0; i < count; i++) {
+      into[i] = noise;
+      noise = plus(noise, step);
+      step = plus(step, growth);
+    }
+  }
+
+  private static int plus(int one, int other) {
+    int excess = one + other - MODULUS;
+    return excess + ((excess >> 31) & MODULUS);
+  }
+
   /** The columns that follow from one number, which scatters the ids. */
   public record Row(int noise) {
+    /** Rows whose noise differs by a multiple of these have the same value. */
+    public static final int CENTS_PERIOD = 99_991;
+
+    public static final int UNPRICED_PERIOD = 7;
+    public static final int QTY_PERIOD = 11 * 29;
+    public static final int STATUS_PERIOD = 13 * 5;
+
     public long cents() {
-      return noise % 99_991 - 5_000L;
+      return noise % CENTS_PERIOD - 5_000L;
     }
 
     /** In ten-thousandths, or NULL. */
     public long fee() {
-      return noise % 7 == 0 ? NULL : noise % 49_999;
+      return noise % UNPRICED_PERIOD == 0 ? NULL : feeIfPriced();
+    }
+
+    public long feeIfPriced() {
+      return noise % 49_999;
     }
 
     public long qty() {

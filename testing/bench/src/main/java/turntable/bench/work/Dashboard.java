@@ -1,7 +1,5 @@
 package turntable.bench.work;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigDecimal;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,15 +7,12 @@ import java.sql.SQLException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Books;
 import turntable.bench.check.Effect;
-import turntable.bench.check.Expectation;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
 import turntable.bench.data.LedgerTable;
@@ -28,10 +23,8 @@ import turntable.bench.data.LedgerTable;
  */
 record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long last)
     implements Operation {
-  private static final long LEFT_OUT = Long.MIN_VALUE;
-
   /** Checking fewer costs less than waking another thread. */
-  private static final long QUICKLY_CHECKED_ROWS = 10_000;
+  private static final long QUICKLY_CHECKED_ROWS = 30_000;
 
   record Shape(Grouping grouping, Measure measure, Condition condition, boolean descending) {
     static Shape random(RandomGenerator random, boolean joins) {
@@ -90,16 +83,13 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
                 rows.getBigDecimal(3),
                 new Effect(rows.getLong(2), rows.getLong(4), rows.getLong(5))));
       }
-      Grouping.WallClock clock = shape.grouping().clock(zone);
       // Taken now, since every write that is sent meanwhile would widen what is allowed.
-      Map<Long, Expectation> written =
-          read.expectations(first, last, id -> groupOf(id, table().row(id), clock));
+      Books.Writes writes = read.writes(first, last);
       Runnable check =
           () ->
               verify(
                   answer,
-                  clock,
-                  written,
+                  new Tally(this, zone, writes),
                   () -> sql + " from " + first + " to " + last + " in " + zone);
       if (last - first < QUICKLY_CHECKED_ROWS) {
         check.run();
@@ -109,39 +99,17 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
     }
   }
 
-  private long groupOf(long id, LedgerTable.Row row, Grouping.WallClock clock) {
-    return shape.condition().keeps(row)
-        ? shape.grouping().of(id, row, table(), joined, clock)
-        : LEFT_OUT;
-  }
-
   private record Group(long key, @Nullable BigDecimal measure, Effect totals) {}
 
-  private void verify(
-      List<Group> answer,
-      Grouping.WallClock clock,
-      Map<Long, Expectation> written,
-      Supplier<String> what) {
-    LedgerTable table = table();
-    Long2ObjectMap<Measure.Totals> groups = new Long2ObjectOpenHashMap<>();
-    for (long id = first; id <= last; id++) {
-      LedgerTable.Row row = table.row(id);
-      long group = groupOf(id, row, clock);
-      if (group != LEFT_OUT) {
-        shape.measure().add(groups.computeIfAbsent(group, (long _) -> new Measure.Totals()), row);
-      }
-    }
-    Comparator<Long> order =
-        shape.descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
-    WrongAnswer.expect(
-        groups.keySet().longStream().boxed().sorted(order).toList(),
-        answer.stream().map(Group::key).toList(),
-        what);
+  private void verify(List<Group> answer, Tally tally, Supplier<String> what) {
+    List<Long> keys = new ArrayList<>(answer.size());
+    answer.forEach(group -> keys.add(group.key()));
+    WrongAnswer.expect(tally.keys(), shape.descending() ? keys.reversed() : keys, what);
     for (Group group : answer) {
-      Measure.Totals totals = groups.get(group.key());
+      Measure.Totals totals = tally.loaded(group.key());
       WrongAnswer.expect(plain(shape.measure().result(totals)), plain(group.measure()), what);
-      written
-          .getOrDefault(group.key(), new Expectation())
+      tally
+          .written(group.key())
           .verify(group.totals().plus(new Effect(-totals.rows, 0, -totals.balance)), what);
     }
   }

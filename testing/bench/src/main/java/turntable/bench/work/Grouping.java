@@ -32,6 +32,7 @@ enum Grouping {
 
   private static final ZoneId NEW_YORK = ZoneId.of("America/New_York");
   private static final long DAY = 86_400;
+  private static final long LEAST_BAND = -2;
 
   final String sql;
 
@@ -47,17 +48,40 @@ enum Grouping {
     return new WallClock(this == NEW_YORK_DAY ? NEW_YORK : sessionZone);
   }
 
-  long of(long id, Row row, LedgerTable table, LedgerTable joined, WallClock clock) {
+  boolean isByTime() {
+    return this == NEW_YORK_DAY || this == LOCAL_DAY || this == LOCAL_HOUR;
+  }
+
+  /** Rows whose noise differs by a multiple of this share a group, unless that is by time. */
+  int period(LedgerTable table) {
+    return switch (this) {
+      case STATUS -> Row.STATUS_PERIOD;
+      case QTY_BAND -> Row.QTY_PERIOD;
+      case UNPRICED -> Row.UNPRICED_PERIOD;
+      case REF_DIGIT, JOINED_STATUS, JOINED_QTY_BAND -> (int) table.refs();
+      case NEW_YORK_DAY, LOCAL_DAY, LOCAL_HOUR -> 1;
+    };
+  }
+
+  /** No row that was booked at this second or later has a lower group. */
+  long least(long second) {
+    return this == NEW_YORK_DAY || this == LOCAL_DAY ? second / DAY - 1 : LEAST_BAND;
+  }
+
+  long of(Row row, LedgerTable table, LedgerTable joined) {
     return switch (this) {
       case STATUS -> row.status();
       case QTY_BAND -> divide(row.qty(), 3);
       case UNPRICED -> row.fee() == NULL ? 1 : 0;
       case REF_DIGIT -> table.ref(row) % 10;
-      case NEW_YORK_DAY, LOCAL_DAY -> clock.at(table.bookedAt(id)) / DAY;
-      case LOCAL_HOUR -> clock.at(table.bookedAt(id)) % DAY / 3_600;
       case JOINED_STATUS -> joined.row(table.ref(row)).status();
       case JOINED_QTY_BAND -> divide(joined.row(table.ref(row)).qty(), 5);
+      case NEW_YORK_DAY, LOCAL_DAY, LOCAL_HOUR -> throw new IllegalStateException("by time");
     };
+  }
+
+  long ofTime(long localSecond) {
+    return this == LOCAL_HOUR ? localSecond % DAY / 3_600 : localSecond / DAY;
   }
 
   long read(ResultSet row, ZoneId sessionZone) throws SQLException {
@@ -82,7 +106,7 @@ enum Grouping {
     };
   }
 
-  static long divide(long value, long divisor) {
+  private static long divide(long value, long divisor) {
     return value == NULL ? NULL : value / divisor;
   }
 

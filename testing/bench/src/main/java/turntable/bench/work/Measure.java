@@ -5,6 +5,7 @@ import static turntable.bench.data.LedgerTable.NULL;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
+import turntable.bench.data.LedgerTable;
 import turntable.bench.data.LedgerTable.Row;
 
 /** What a dashboard computes for each group. */
@@ -17,6 +18,15 @@ enum Measure {
   PAIRS("sum(t.qty / 2)"),
   PAID("sum(CASE WHEN t.status = 'paid' THEN t.amount ELSE 0 END)"),
   TAKE_RATE("round(sum(t.fee) / nullif(sum(t.amount), 0), 6)");
+
+  private static final Cycle IS_PRICED =
+      new Cycle(Row.UNPRICED_PERIOD, row -> row.fee() == NULL ? 0 : 1);
+  private static final Cycle HAS_QTY = new Cycle(Row.QTY_PERIOD, row -> row.qty() == NULL ? 0 : 1);
+  private static final Cycle QTY =
+      new Cycle(Row.QTY_PERIOD, row -> row.qty() == NULL ? 0 : (int) row.qty());
+  private static final Cycle IS_PAID =
+      new Cycle(
+          Row.STATUS_PERIOD, row -> row.status() == LedgerTable.STATUSES.indexOf("paid") ? 1 : 0);
 
   final String sql;
 
@@ -32,25 +42,31 @@ enum Measure {
     private long largest = Long.MIN_VALUE;
     private long values;
     private long sum;
+
+    /** {@code times} is 0 for a NULL, and else 1. */
+    private void add(int times, long value) {
+      values += times;
+      sum += times * value;
+    }
   }
 
   void add(Totals totals, Row row) {
-    long cents = row.cents();
-    long value =
-        switch (this) {
-          case VOLUME, LARGEST -> cents;
-          case MEAN_FEE, FEES, TAKE_RATE -> row.fee();
-          case MEAN_QTY -> row.qty();
-          case PAIRS -> Grouping.divide(row.qty(), 2);
-          case PAID -> row.status() == Condition.PAID_STATUS ? cents : 0;
-        };
     totals.rows++;
     totals.balance += row.openingBalance();
-    totals.cents += cents;
-    totals.largest = Math.max(totals.largest, cents);
-    if (value != NULL) {
-      totals.values++;
-      totals.sum += value;
+    switch (this) {
+      case VOLUME -> totals.add(1, row.cents());
+      case LARGEST -> {
+        totals.values++;
+        totals.largest = Math.max(totals.largest, row.cents());
+      }
+      case MEAN_FEE, FEES -> totals.add(IS_PRICED.at(row.noise()), row.feeIfPriced());
+      case MEAN_QTY -> totals.add(HAS_QTY.at(row.noise()), QTY.at(row.noise()));
+      case PAIRS -> totals.add(HAS_QTY.at(row.noise()), QTY.at(row.noise()) / 2);
+      case PAID -> totals.add(1, IS_PAID.at(row.noise()) * row.cents());
+      case TAKE_RATE -> {
+        totals.add(IS_PRICED.at(row.noise()), row.feeIfPriced());
+        totals.cents += row.cents();
+      }
     }
   }
 

@@ -1,11 +1,11 @@
 package turntable.bench.work;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import turntable.bench.check.Books;
@@ -53,7 +53,7 @@ record RowRead(Books books, Field by, long first, long last, boolean inTransacti
   }
 
   private void verify(ResultSet rows, Books.Read read) throws SQLException {
-    Map<Long, Expectation> written = read.expectations(first, last, id -> id);
+    Long2ObjectMap<Expectation> written = read.expectations(first, last);
     Expectation untouched = new Expectation();
     List<Field> fields = table().layout().fields();
     Set<Long> sweeps = new HashSet<>();

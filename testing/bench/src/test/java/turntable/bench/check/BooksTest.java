@@ -10,7 +10,7 @@ class BooksTest {
   private final Books books = new Books(new LedgerTable("s", 1, 100, 7, 10, false));
 
   private static void verify(Books.Read read, Effect seen) {
-    read.expectations(5, 5, id -> id).get(5L).verify(seen, () -> "row");
+    read.expectations(5, 5).get(5L).verify(seen, () -> "row");
   }
 
   @Test
