@@ -52,3 +52,21 @@ few thousand rows, and a table has about a hundred combinations of shape and zon
 | A lane for each 8,500/s | Lanes were 90% busy, and 3.5 ms late at the p99. There is now one for each 5,000/s. |
 | A queue of statements in each lane | A lane whose clients were all waiting had the most time to take more. The queue is now shared. |
 | Turns strictly in order | In a backlog a transfer held its row while other answers were checked. Transactions now go first. |
+
+## Without the driver
+
+At 130 to 160 µs a statement the generator would take half of a 32-core machine at 100,000/s.
+
+**Dashboards.** A check now gives each group a slot, gets each row's noise by two additions, and looks its small columns up in tables, so that no branch depends on a row. The books' pages lie in an array,
+and an answer keeps the pages that it saw, not sums of them. A dashboard of the full-size workload has 2,300 rows on average, and its check takes 36 to 39 µs on a crowded machine.
+
+| Considered | Why not |
+| --- | --- |
+| Check after the run | Five minutes at 150,000/s are 13 million dashboards: gigabytes of answers, and as much work again |
+| Sums for blocks of rows | About 6 GB if every table and shape is met. It would save at most 11 µs a statement. |
+
+**Reads and dashboards go raw.** The lane writes the driver's bytes to the driver's own socket, and reads the rows where they arrive, with no virtual thread. Writes, catalog queries, transactions and retries
+still go through the driver on the same connection. Connections that only read would have been simpler, but would have spared the server every change of path. The two share the driver's count of statement names.
+They differ from one driver in one way: its 256 prepared statements are divided, 216 to 40. The peak day's reads in transactions stay with the driver, so it prepares somewhat more often there.
+
+`RawBytesTest` runs the workload's queries both ways through a tap, on tables of which half have a wrong column. The bytes and the verdicts must be equal.

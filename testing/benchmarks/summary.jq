@@ -4,6 +4,7 @@ def waits($name): if .count > 0 then " \($name) \([.p50, .p99, .worst | brief] |
 
 (.phases[]
   | "\(.name | split(" ")[0]) \(.rate | round)/s served \(.servedRate | round) short \(.shortStatements.p99 | brief) p99.9 \(.shortStatements.p999 | brief) late \(.lateness.p99 | brief)"
+    + (if .shortByDriver.count < .shortStatements.count then " driver \(.shortByDriver.p99 | brief)" else "" end)
     + (.reads | waits("read")) + (.writes | waits("write")) + (.dashboards | waits("dash"))
     + (.payments | if .paid.count > 0 then (.paid | waits("pay")) + " at \(.rate | round)/s" else "" end)),
 (select(.moveSeconds != [])

@@ -45,6 +45,8 @@ public final class Bench {
   /** It keeps a lane about half busy. */
   private static final double RATE_PER_LANE = 5_000;
 
+  private static final double RATE_PER_RAW_LANE = 10_000;
+
   private static final long FLIP_WINDOW_MICROS = 1_000_000;
   private static final int SETTLE_SECONDS = 5;
   private static final double KEEPING_UP = 0.95;
@@ -107,14 +109,7 @@ public final class Bench {
     List<Lane> lanes = Stream.generate(Lane::new).limit(laneCount()).toList();
     List<Client> clients =
         IntStream.range(0, options.connections)
-            .mapToObj(number ->
-                new Client(
-                    endpoint,
-                    // Only those with even numbers prepare their statements.
-                    options.tidy && options.mix == Workload.Mix.PAYMENTS ? 2 * number : number,
-                    setUp,
-                    !options.unnamed,
-                    lanes.isEmpty() ? null : lanes.get(number / Client.KINDS % lanes.size())))
+            .mapToObj(number -> newClient(number, setUp, lanes))
             .toList();
     Traffic traffic =
         new Traffic(
@@ -157,6 +152,26 @@ public final class Bench {
       Files.write(options.histograms, Histograms.of(samples, nearFlip));
     }
     return report;
+  }
+
+  private Client newClient(int number, List<String> setUp, List<Lane> lanes) {
+    int set = number / Client.KINDS;
+    boolean raw = sendsRaw() && set % options.driverOneIn() != 0;
+    // Each sort is dealt out by itself, so that every lane has its share of both.
+    int dealt =
+        !sendsRaw() ? set : raw ? set - set / options.driverOneIn() : set / options.driverOneIn();
+    return new Client(
+        endpoint,
+        // Only those with even numbers prepare their statements.
+        options.tidy && options.mix == Workload.Mix.PAYMENTS ? 2 * number : number,
+        setUp,
+        !options.unnamed,
+        lanes.isEmpty() ? null : lanes.get(dealt % lanes.size()),
+        raw);
+  }
+
+  private boolean sendsRaw() {
+    return options.driverOneIn() > 1 && endpoint.tls().isEmpty();
   }
 
   private Payments openPayments() throws SQLException {
@@ -336,6 +351,8 @@ public final class Bench {
             sample -> sample.isShort() && period.test(sample.dueMicros()),
             Samples.Sample::lateMicros),
         samples.waits(sample -> sample.isShort() && period.test(sample.dueMicros())),
+        samples.waits(
+            sample -> sample.isShort() && !sample.onRawClient() && period.test(sample.dueMicros())),
         ofKind.apply(Kind.READ),
         ofKind.apply(Kind.WRITE),
         ofKind.apply(Kind.DASHBOARD),
@@ -440,9 +457,10 @@ public final class Bench {
   private long laneCount() {
     double most =
         options.rate * (options.overload > 0 ? 2.0 : 1) * (endpoint.tls().isEmpty() ? 1 : 2);
-    return options.rate <= HIGH_RATE
+    return options.rate <= HIGH_RATE && !sendsRaw()
         ? 0
         : Math.min(
-            (long) Math.ceil(most / RATE_PER_LANE), Runtime.getRuntime().availableProcessors());
+            (long) Math.ceil(most / (sendsRaw() ? RATE_PER_RAW_LANE : RATE_PER_LANE)),
+            Runtime.getRuntime().availableProcessors());
   }
 }

@@ -16,6 +16,9 @@ import turntable.bench.work.Workload;
 
 /** The size and course of a run. The defaults are Ledgerline's. */
 public final class BenchOptions {
+  private static final int MOST_RATE_BY_DRIVER = 25_000;
+  private static final int RAREST_DRIVER = 16;
+
   /** Where the tables go during the run. */
   public enum Destination {
     A,
@@ -55,6 +58,13 @@ public final class BenchOptions {
 
   @Option(names = "--rate", description = "Statements a second.")
   int rate = 2_500;
+
+  @Option(
+      names = "--driver-one-in",
+      paramLabel = "N",
+      description =
+          "The driver sends everything on one connection in N, at most 16. The others send its bytes for reads and dashboards themselves, which is cheaper. By default 16 above 25,000/s, and else 1.")
+  @Nullable Integer driverOneIn;
 
   @Option(
       names = "--warm-up",
@@ -178,7 +188,14 @@ public final class BenchOptions {
         schema, mix == Workload.Mix.INDEXED ? "ledgerline_indexed" : "ledgerline");
   }
 
+  int driverOneIn() {
+    return requireNonNullElse(driverOneIn, rate > MOST_RATE_BY_DRIVER ? RAREST_DRIVER : 1);
+  }
+
   void validate() {
+    if (driverOneIn() < 1 || driverOneIn() > RAREST_DRIVER) {
+      throw new IllegalArgumentException("--driver-one-in must be from 1 to " + RAREST_DRIVER);
+    }
     if (Share.parse(share).number() > 1 && move != Destination.NONE) {
       throw new IllegalArgumentException(
           "only the first share moves the tables; give the others --move none");

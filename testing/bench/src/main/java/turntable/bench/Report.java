@@ -52,6 +52,7 @@ public record Report(
    * @param rate of the statements that fell due in it
    * @param servedRate of those that were answered in it
    * @param lateness the generator's own part of the short statements' waits
+   * @param shortByDriver of the connections on which the driver sent everything
    */
   public record Phase(
       String name,
@@ -60,13 +61,25 @@ public record Report(
       double servedRate,
       Waits lateness,
       Waits shortStatements,
+      Waits shortByDriver,
       Waits reads,
       Waits writes,
       Waits dashboards,
       Waits catalog,
       Payments payments) {
+    boolean hasRawClients() {
+      return shortByDriver.count() < shortStatements.count();
+    }
+
     String summary() {
-      return summary("Short", shortStatements, "", lateness)
+      String byDriver =
+          hasRawClients()
+              ? String.format(
+                  Locale.ROOT,
+                  "; %.2f ms on the real driver's connections, as the others sent its bytes for reads and dashboards themselves",
+                  shortByDriver.p99())
+              : "";
+      return summary("Short", shortStatements, byDriver, lateness)
           + summary(
               "Payments'",
               payments.paid(),
@@ -120,6 +133,9 @@ public record Report(
       Map<String, Waits> lines = new LinkedHashMap<>();
       lines.put("short reads", phase.reads());
       lines.put("short writes", phase.writes());
+      if (phase.hasRawClients()) {
+        lines.put("short, real driver only", phase.shortByDriver());
+      }
       lines.put("dashboards", phase.dashboards());
       lines.put("catalog queries", phase.catalog());
       lines.put("payments", phase.payments().paid());

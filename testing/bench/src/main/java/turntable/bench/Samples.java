@@ -24,7 +24,8 @@ final class Samples {
       int otherTable,
       long dueMicros,
       long waitMicros,
-      long lateMicros) {
+      long lateMicros,
+      boolean onRawClient) {
     boolean isShort() {
       return kind == Operation.Kind.READ || kind == Operation.Kind.WRITE;
     }
@@ -47,7 +48,7 @@ final class Samples {
     chunk[used++] = (long) sample.table() << 32 | sample.otherTable();
     chunk[used++] = sample.dueMicros();
     chunk[used++] = sample.waitMicros() << 8 | sample.kind().ordinal();
-    chunk[used++] = sample.lateMicros();
+    chunk[used++] = sample.lateMicros() << 1 | (sample.onRawClient() ? 1 : 0);
   }
 
   synchronized void forEach(Consumer<Sample> action) {
@@ -62,7 +63,8 @@ final class Samples {
                 (int) chunk[i],
                 chunk[i + 1],
                 chunk[i + 2] >> 8,
-                chunk[i + 3]));
+                chunk[i + 3] >> 1,
+                (chunk[i + 3] & 1) == 1));
       }
     }
   }

@@ -23,11 +23,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import turntable.bench.Arrivals.Due;
+import turntable.bench.check.Books;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
 import turntable.bench.client.Lane;
+import turntable.bench.client.RawQueries;
+import turntable.bench.client.Rows;
 import turntable.bench.work.Observer;
 import turntable.bench.work.Operation;
+import turntable.bench.work.Query;
 import turntable.client.Endpoint;
 
 /**
@@ -214,15 +218,73 @@ final class Traffic implements AutoCloseable {
 
     private void send(Due due, boolean clientWasFree) {
       Client client = free.remove();
+      RawQueries raw = client.raw();
+      if (raw != null && due.operation() instanceof Query query && !isGivenUp(due)) {
+        long[] values = query.plainValues();
+        if (values != null) {
+          Timing timing = new Timing(due, client, lateNanos(due, clientWasFree));
+          raw.send(query.sql(), values, new RawAttempt(query, client, timing));
+          return;
+        }
+      }
+      inThread(client, due, () -> serve(due, client, lateNanos(due, clientWasFree)));
+    }
+
+    private static long lateNanos(Due due, boolean clientWasFree) {
+      return clientWasFree ? System.nanoTime() - due.nanoTime() : 0;
+    }
+
+    private void inThread(Client client, Due due, Runnable work) {
       lane.start(
           () -> {
             try {
-              serve(due, client, clientWasFree ? System.nanoTime() - due.nanoTime() : 0);
+              work.run();
             } finally {
               free.add(client);
             }
           },
           due.operation().isTransaction());
+    }
+
+    /** A query's first attempt. The driver makes any further ones. */
+    private final class RawAttempt implements RawQueries.Outcome {
+      private final Query query;
+      private final Client client;
+      private final Timing timing;
+      private final Books.Read read;
+
+      RawAttempt(Query query, Client client, Timing timing) {
+        this.query = query;
+        this.client = client;
+        this.timing = timing;
+        read = query.books().read();
+      }
+
+      @Override
+      public void answered(Rows rows) {
+        timing.answered();
+        try (read) {
+          query.check(rows, read, client.zone(), timing);
+        } catch (SQLException | RuntimeException e) {
+          recordWrong(query, e);
+        }
+        timing.record();
+        free.add(client);
+      }
+
+      @Override
+      public void failed(SQLException failure) {
+        read.close();
+        inThread(
+            client,
+            timing.due,
+            () -> {
+              if (mayRetry(failure, query, client, true)) {
+                attemptUntilServed(client, timing);
+              }
+              timing.record();
+            });
+      }
     }
   }
 
@@ -260,12 +322,15 @@ final class Traffic implements AutoCloseable {
     private final Due due;
     private final LongSupplier delays;
     private final long delaysBefore;
+    private final boolean onRawClient;
     private long waitMicros = Samples.NEVER_MICROS;
     private long lateNanos;
 
-    Timing(Due due, LongSupplier delays, long sentLateNanos) {
+    Timing(Due due, Client client, long sentLateNanos) {
       this.due = due;
-      this.delays = delays;
+      this.onRawClient = client.raw() != null;
+      this.delays =
+          client.lane() != null || due.operation().isTransaction() ? client::delayNanos : () -> 0;
       this.delaysBefore = delays.getAsLong();
       this.lateNanos = sentLateNanos;
     }
@@ -286,25 +351,48 @@ final class Traffic implements AutoCloseable {
         }
       });
     }
+
+    void record() {
+      Operation operation = due.operation();
+      samples.add(
+          new Samples.Sample(
+              operation.kind(),
+              operation.table().number(),
+              operation.otherTable().number(),
+              wallMicros(due.nanoTime()),
+              waitMicros,
+              lateNanos / 1_000,
+              onRawClient));
+      if (operation.kind() != Operation.Kind.JOB) {
+        longestWaitNanos.accumulate(System.nanoTime() - due.nanoTime());
+      }
+      served.increment();
+    }
   }
 
-  private void recordWrong(Operation operation, RuntimeException e) {
+  private void recordWrong(Operation operation, Exception e) {
     findings.add(
         Findings.Kind.WRONG,
         e instanceof WrongAnswer ? e.getMessage() : e + " while checking " + operation);
   }
 
   private boolean serve(Due due, Client client, long lateNanos) {
-    Operation operation = due.operation();
-    Timing timing =
-        new Timing(
-            due,
-            client.lane() != null || operation.isTransaction() ? client::delayNanos : () -> 0,
-            lateNanos);
+    Timing timing = new Timing(due, client, lateNanos);
+    attemptUntilServed(client, timing);
+    timing.record();
+    return timing.waitMicros != Samples.NEVER_MICROS;
+  }
+
+  private static boolean isGivenUp(Due due) {
+    return System.nanoTime() - due.nanoTime() > GIVE_UP_NANOS;
+  }
+
+  private void attemptUntilServed(Client client, Timing timing) {
+    Operation operation = timing.due.operation();
     for (long backOff = TimeUnit.MILLISECONDS.toNanos(2);
         ;
         backOff = Math.min(backOff * 2, LONGEST_BACK_OFF_NANOS)) {
-      if (System.nanoTime() - due.nanoTime() > GIVE_UP_NANOS) {
+      if (isGivenUp(timing.due)) {
         findings.add(Findings.Kind.UNSERVED, operation.kind() + " on " + operation.table().name());
         break;
       }
@@ -313,19 +401,6 @@ final class Traffic implements AutoCloseable {
       }
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backOff));
     }
-    samples.add(
-        new Samples.Sample(
-            operation.kind(),
-            operation.table().number(),
-            operation.otherTable().number(),
-            wallMicros(due.nanoTime()),
-            timing.waitMicros,
-            timing.lateNanos / 1_000));
-    if (operation.kind() != Operation.Kind.JOB) {
-      longestWaitNanos.accumulate(System.nanoTime() - due.nanoTime());
-    }
-    served.increment();
-    return timing.waitMicros != Samples.NEVER_MICROS;
   }
 
   /** Returns whether to try again. A write whose outcome is unknown is never repeated. */
@@ -338,28 +413,32 @@ final class Traffic implements AutoCloseable {
     } catch (RuntimeException e) {
       recordWrong(operation, e);
     } catch (SQLException e) {
-      String message =
-          e.getSQLState()
-              + " "
-              + e.getMessage()
-              + " ("
-              + operation.kind()
-              + " on "
-              + operation.table().name()
-              + ")";
-      if (Endpoint.isRefusal(e)) {
-        findings.add(Findings.Kind.REFUSED, message);
-        return true;
-      }
-      client.close();
-      if (Endpoint.isHandOver(e)) {
-        findings.add(Findings.Kind.REFUSED, message);
-        return true;
-      }
-      findings.add(Endpoint.isDoubt(e) ? Findings.Kind.IN_DOUBT : Findings.Kind.FAILED, message);
-      return Endpoint.isDoubt(e) && !(connected && operation.kind() == Operation.Kind.WRITE);
+      return mayRetry(e, operation, client, connected);
     }
     return false;
+  }
+
+  private boolean mayRetry(SQLException e, Operation operation, Client client, boolean connected) {
+    String message =
+        e.getSQLState()
+            + " "
+            + e.getMessage()
+            + " ("
+            + operation.kind()
+            + " on "
+            + operation.table().name()
+            + ")";
+    if (Endpoint.isRefusal(e)) {
+      findings.add(Findings.Kind.REFUSED, message);
+      return true;
+    }
+    client.close();
+    if (Endpoint.isHandOver(e)) {
+      findings.add(Findings.Kind.REFUSED, message);
+      return true;
+    }
+    findings.add(Endpoint.isDoubt(e) ? Findings.Kind.IN_DOUBT : Findings.Kind.FAILED, message);
+    return Endpoint.isDoubt(e) && !(connected && operation.kind() == Operation.Kind.WRITE);
   }
 
   /**

@@ -45,17 +45,20 @@ class BenchCheckerTest {
   }
 
   private static Report run(String schema, int seconds, String mix) throws Exception {
-    return run(schema, seconds, mix, 300);
+    return run(schema, seconds, mix, 300, 8);
   }
 
-  private static Report run(String schema, int seconds, String mix, int rate) throws Exception {
+  private static Report run(String schema, int seconds, String mix, int rate, int connections)
+      throws Exception {
     BenchOptions options =
         CommandLine.populateCommand(
             new BenchOptions(),
-            ("--tables 24 --rows 5000 --connections 8 --warm-up 0 --job-seconds 1 --move NONE --seed 1 --schema "
+            ("--tables 24 --rows 5000 --warm-up 0 --job-seconds 1 --move NONE --seed 1 --schema "
                     + schema
                     + " --rate "
                     + rate
+                    + " --connections "
+                    + connections
                     + " --mix "
                     + mix
                     + " --before "
@@ -109,18 +112,23 @@ class BenchCheckerTest {
   }
 
   /** The rate is just past that at which the generator sends from lanes. */
-  @Test
-  void lanesPassRightAnswersAndCatchWrongOnes() throws Exception {
-    assertThat(run("lanes", 1, "LEDGERLINE", 5_001).examples())
-        .noneMatch(example -> example.startsWith("WRONG"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void lanesPassRightAnswersAndCatchWrongOnes(int driverOneIn) throws Exception {
+    String schema = "lanes_" + driverOneIn;
+    String mix = "LEDGERLINE --driver-one-in " + driverOneIn;
+    int connections = driverOneIn == 1 ? 8 : 32;
+    Report honest = run(schema, 1, mix, 5_001, connections);
+    assertThat(honest.wrong() + honest.failed()).as(honest.text()).isZero();
+    assertThat(honest.text().contains("real driver")).isEqualTo(driverOneIn > 1);
     try (Connection connection = postgres.connect()) {
-      for (LedgerTable table : new Dataset("lanes", 24, 5_000, 1, false).tables()) {
+      for (LedgerTable table : new Dataset(schema, 24, 5_000, 1, false).tables()) {
         Endpoint.executeRetrying(
             connection,
             "UPDATE " + table.qualifiedName() + " SET fee = fee + 0.0001 WHERE id = 50");
       }
     }
-    assertThat(run("lanes", 1, "LEDGERLINE", 5_001).examples())
+    assertThat(run(schema, 1, mix, 5_001, connections).examples())
         .anyMatch(example -> example.startsWith("WRONG") && example.contains("GROUP BY"));
   }
 

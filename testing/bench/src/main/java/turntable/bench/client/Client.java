@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 import turntable.client.Endpoint;
 
 /**
@@ -35,12 +36,23 @@ public final class Client implements AutoCloseable {
     T run() throws SQLException;
   }
 
+  /**
+   * The driver keeps 256 prepared statements. A client that sends queries raw divides that as the
+   * ordinary day's statements are divided.
+   */
+  private static final int PREPARED_BY_DRIVER = 40;
+
+  static final int PREPARED_RAW = 216;
+
   private final Endpoint endpoint;
   private final int number;
   private final List<String> setUp;
   private final boolean namesStatements;
   private final @Nullable Lane lane;
+  private final boolean sendsRaw;
   private @Nullable Connection connection;
+  private @Nullable LaneSocket socket;
+  private @Nullable RawQueries raw;
   private long unreadNanos;
 
   /** Without a lane, it has an ordinary socket. */
@@ -50,6 +62,18 @@ public final class Client implements AutoCloseable {
       List<String> setUp,
       boolean namesStatements,
       @Nullable Lane lane) {
+    this(endpoint, number, setUp, namesStatements, lane, false);
+  }
+
+  /** One that {@code sendsRaw} needs a lane. */
+  public Client(
+      Endpoint endpoint,
+      int number,
+      List<String> setUp,
+      boolean namesStatements,
+      @Nullable Lane lane,
+      boolean sendsRaw) {
+    this.sendsRaw = sendsRaw;
     this.lane = lane;
     this.namesStatements = namesStatements;
     this.endpoint = endpoint;
@@ -79,8 +103,27 @@ public final class Client implements AutoCloseable {
         throw e;
       }
       connection = opened;
+      if (sendsRaw && socket != null && socket.isUnencrypted()) {
+        raw =
+            new RawQueries(
+                socket,
+                new RawRequests(
+                    ((BaseConnection) opened).getQueryExecutor(), mode(), PREPARED_RAW));
+      }
     }
     return connection;
+  }
+
+  private RawRequests.Mode mode() {
+    if (!prepares()) {
+      return RawRequests.Mode.LITERALS;
+    }
+    return namesStatements ? RawRequests.Mode.NAMED : RawRequests.Mode.UNNAMED;
+  }
+
+  /** Null if the driver sends everything, or must connect first. */
+  public @Nullable RawQueries raw() {
+    return raw;
   }
 
   private Connection connect() throws SQLException {
@@ -93,11 +136,15 @@ public final class Client implements AutoCloseable {
     if (lane != null) {
       settings.put("socketFactory", LaneSockets.class.getName());
     }
+    if (sendsRaw) {
+      settings.putIfAbsent("preparedStatementCacheQueries", String.valueOf(PREPARED_BY_DRIVER));
+    }
     return endpoint.connect(settings);
   }
 
   Socket newSocket() throws IOException {
-    return new LaneSocket(requireNonNull(lane), nanos -> unreadNanos += nanos);
+    socket = new LaneSocket(requireNonNull(lane), nanos -> unreadNanos += nanos);
+    return socket;
   }
 
   public @Nullable Lane lane() {
@@ -213,6 +260,7 @@ public final class Client implements AutoCloseable {
   public void close() {
     try (Connection _ = connection) {
       connection = null;
+      raw = null;
     } catch (SQLException _) {
       // It was already broken.
     }

@@ -3,6 +3,7 @@ package turntable.bench.client;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
+import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -24,6 +25,10 @@ public final class Lane implements AutoCloseable {
 
   private static final long LONGEST_BLIND_NANOS = 1_000_000;
 
+  /** It holds any query, and nearly any answer. */
+  static final int SCRATCH_BYTES = 32 << 10;
+
+  private final ByteBuffer scratch = ByteBuffer.allocate(SCRATCH_BYTES);
   private final Selector selector;
   private final Queue<Runnable> turns = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> pressing = new ConcurrentLinkedQueue<>();
@@ -57,6 +62,16 @@ public final class Lane implements AutoCloseable {
   /** The task must not block. */
   public void atEachTick(Runnable task) {
     eachTick = task;
+  }
+
+  /** For the lane's own thread, until its present task ends. */
+  ByteBuffer scratch() {
+    return scratch.clear();
+  }
+
+  /** The task must not block. */
+  void runSoon(Runnable task) {
+    turns.add(task);
   }
 
   void watch(SocketChannel channel, LaneSocket socket) throws IOException {

@@ -29,6 +29,11 @@ final class LaneSocket extends Socket {
   private volatile boolean readable;
   private volatile long readableSince;
   private int timeoutMillis;
+  private int firstByte = -1;
+
+  // Only the lane's own thread uses these.
+  private @Nullable Runnable whenReadable;
+  private long awaitedSince;
 
   /** {@code delays} is told for how many nanoseconds, at most, an answer lay unread. */
   LaneSocket(Lane lane, LongConsumer delays) throws IOException {
@@ -49,6 +54,39 @@ final class LaneSocket extends Socket {
     }
     readable = true;
     LockSupport.unpark(reader);
+    if (whenReadable != null) {
+      lane.runSoon(whenReadable);
+      whenReadable = null;
+    }
+  }
+
+  /** A server's first word is either that it will not encrypt, or a request for the password. */
+  boolean isUnencrypted() {
+    return firstByte == 'N' || firstByte == 'R';
+  }
+
+  ByteBuffer scratch() {
+    return lane.scratch();
+  }
+
+  void sendAtOnce(ByteBuffer request) throws IOException {
+    channel.write(request);
+    if (request.hasRemaining()) {
+      throw new IOException("the server has not read the last request");
+    }
+  }
+
+  void whenReadable(Runnable task) {
+    awaitedSince = System.nanoTime();
+    readable = false;
+    whenReadable = task;
+  }
+
+  int receiveAtOnce(ByteBuffer into) throws IOException {
+    readable = false;
+    int count = channel.read(into);
+    delays.accept(System.nanoTime() - Math.max(awaitedSince, readableSince));
+    return count;
   }
 
   private int receive(ByteBuffer into) throws IOException {
@@ -58,6 +96,9 @@ final class LaneSocket extends Socket {
       awaitBytes(began);
       readable = false;
       count = channel.read(into);
+    }
+    if (firstByte < 0 && count > 0) {
+      firstByte = into.get(into.position() - count);
     }
     if (!into.hasRemaining()) {
       readable = true;

@@ -1,11 +1,9 @@
 package turntable.bench.data;
 
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import turntable.bench.client.Rows;
 
 /** The columns that never change once a row exists. */
 public enum Field {
@@ -30,17 +28,18 @@ public enum Field {
   }
 
   /** Reads the column in the form that {@link LedgerTable#value} gives. */
-  public @Nullable Object read(ResultSet row, int index) throws SQLException {
-    Object value =
-        switch (this) {
-          case ID, REF, QTY, BATCH, CUSTOMER -> row.getLong(index);
-          case AMOUNT, FEE -> row.getBigDecimal(index);
-          case STATUS, MEMO, TOKEN -> row.getString(index);
-          case BOOKED_AT -> row.getObject(index, OffsetDateTime.class);
-          case RISK -> row.getDouble(index);
-          case SETTLED -> row.getBoolean(index);
-          case DUE_ON -> row.getObject(index, LocalDate.class);
-        };
-    return row.wasNull() ? null : value;
+  public @Nullable Object read(Rows row, int index) throws SQLException {
+    if (row.isNull(index)) {
+      return null;
+    }
+    return switch (this) {
+      case ID, REF, QTY, BATCH, CUSTOMER -> row.getLong(index);
+      case AMOUNT, FEE -> row.getBigDecimal(index);
+      case STATUS, MEMO, TOKEN -> row.getString(index);
+      case BOOKED_AT -> row.getTime(index);
+      case RISK -> row.getDouble(index);
+      case SETTLED -> row.getBoolean(index);
+      case DUE_ON -> row.getDate(index);
+    };
   }
 }

@@ -15,6 +15,8 @@ import turntable.bench.check.Books;
 import turntable.bench.check.Effect;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
+import turntable.bench.client.DriverRows;
+import turntable.bench.client.Rows;
 import turntable.bench.data.LedgerTable;
 
 /**
@@ -22,7 +24,7 @@ import turntable.bench.data.LedgerTable;
  * every write.
  */
 record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long last)
-    implements Operation {
+    implements Query {
   /** Checking fewer costs less than waking another thread. */
   private static final long QUICKLY_CHECKED_ROWS = 30_000;
 
@@ -48,6 +50,16 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
     return books.table();
   }
 
+  @Override
+  public String sql() {
+    return sql("");
+  }
+
+  @Override
+  public long[] plainValues() {
+    return new long[] {first, last};
+  }
+
   String sql(String moreTables) {
     return "SELECT "
         + shape.grouping().sql
@@ -66,7 +78,7 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
 
   @Override
   public void run(Client client, Observer observer) throws SQLException {
-    run(client, sql(""), observer);
+    run(client, sql(), observer);
   }
 
   void run(Client client, String sql, Observer observer) throws SQLException {
@@ -74,28 +86,33 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
         Books.Read read = books.read();
         ResultSet rows = statement.executeQuery()) {
       observer.answered();
-      ZoneId zone = client.zone();
-      List<Group> answer = new ArrayList<>();
-      while (rows.next()) {
-        answer.add(
-            new Group(
-                shape.grouping().read(rows, zone),
-                rows.getBigDecimal(3),
-                new Effect(rows.getLong(2), rows.getLong(4), rows.getLong(5))));
-      }
-      // Taken now, since every write that is sent meanwhile would widen what is allowed.
-      Books.Writes writes = read.writes(first, last);
-      Runnable check =
-          () ->
-              verify(
-                  answer,
-                  new Tally(this, zone, writes),
-                  () -> sql + " from " + first + " to " + last + " in " + zone);
-      if (last - first < QUICKLY_CHECKED_ROWS) {
-        check.run();
-      } else {
-        observer.checkLater(check);
-      }
+      check(new DriverRows(rows), read, client.zone(), observer);
+    }
+  }
+
+  @Override
+  public void check(Rows rows, Books.Read read, ZoneId zone, Observer observer)
+      throws SQLException {
+    List<Group> answer = new ArrayList<>();
+    while (rows.next()) {
+      answer.add(
+          new Group(
+              shape.grouping().read(rows, zone),
+              rows.getBigDecimal(3),
+              new Effect(rows.getLong(2), rows.getLong(4), rows.getLong(5))));
+    }
+    // Taken now, since every write that is sent meanwhile would widen what is allowed.
+    Books.Writes writes = read.writes(first, last);
+    Runnable check =
+        () ->
+            verify(
+                answer,
+                new Tally(this, zone, writes),
+                () -> sql() + " from " + first + " to " + last + " in " + zone);
+    if (last - first < QUICKLY_CHECKED_ROWS) {
+      check.run();
+    } else {
+      observer.checkLater(check);
     }
   }
 

@@ -1,17 +1,16 @@
 package turntable.bench.work;
 
+import static java.util.Objects.requireNonNull;
 import static turntable.bench.data.LedgerTable.NULL;
 
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import turntable.bench.check.WrongAnswer;
+import turntable.bench.client.Rows;
 import turntable.bench.data.LedgerTable;
 import turntable.bench.data.LedgerTable.Row;
 
@@ -84,19 +83,18 @@ enum Grouping {
     return this == LOCAL_HOUR ? localSecond % DAY / 3_600 : localSecond / DAY;
   }
 
-  long read(ResultSet row, ZoneId sessionZone) throws SQLException {
-    if (row.getBytes(1) == null) {
+  long read(Rows row, ZoneId sessionZone) throws SQLException {
+    if (row.isNull(1)) {
       return NULL;
     }
     return switch (this) {
       case STATUS, JOINED_STATUS -> LedgerTable.STATUSES.indexOf(row.getString(1));
       case QTY_BAND, REF_DIGIT, LOCAL_HOUR, JOINED_QTY_BAND ->
-          row.getBigDecimal(1).longValueExact();
+          requireNonNull(row.getBigDecimal(1)).longValueExact();
       case UNPRICED -> row.getBoolean(1) ? 1 : 0;
-      case NEW_YORK_DAY -> row.getObject(1, LocalDate.class).toEpochDay();
+      case NEW_YORK_DAY -> row.getDate(1).toEpochDay();
       case LOCAL_DAY -> {
-        LocalDateTime midnight =
-            row.getObject(1, OffsetDateTime.class).atZoneSameInstant(sessionZone).toLocalDateTime();
+        LocalDateTime midnight = row.getTime(1).atZoneSameInstant(sessionZone).toLocalDateTime();
         WrongAnswer.expect(
             LocalTime.MIDNIGHT,
             midnight.toLocalTime(),

@@ -4,21 +4,25 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Books;
 import turntable.bench.check.Effect;
 import turntable.bench.check.Expectation;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
+import turntable.bench.client.DriverRows;
+import turntable.bench.client.Rows;
 import turntable.bench.data.Field;
 import turntable.bench.data.LedgerTable;
 
 /** One row or a range of ids, with every column, found by the column {@code by}. */
 record RowRead(Books books, Field by, long first, long last, boolean inTransaction)
-    implements Operation {
+    implements Query {
   @Override
   public Kind kind() {
     return Kind.READ;
@@ -31,28 +35,49 @@ record RowRead(Books books, Field by, long first, long last, boolean inTransacti
 
   @Override
   public void run(Client client, Observer observer) throws SQLException {
-    try (PreparedStatement statement = prepare(client);
+    try (PreparedStatement statement = client.prepare(sql(), values());
         Books.Read read = books.read();
         ResultSet rows =
             inTransaction
                 ? client.inTransaction(statement::executeQuery)
                 : statement.executeQuery()) {
       observer.answered();
-      verify(rows, read);
+      check(new DriverRows(rows), read, client.zone(), observer);
     }
   }
 
-  private PreparedStatement prepare(Client client) throws SQLException {
-    String select = "SELECT * FROM " + table().qualifiedName() + " WHERE " + by.column();
-    if (first == last) {
-      return client.prepare(select + " = ?", table().value(by, first));
-    }
-    return by == Field.ID
-        ? client.prepare(select + " BETWEEN ? AND ? ORDER BY id", first, last)
-        : client.prepare(select + " = ? ORDER BY booked_at", table().value(by, first));
+  private boolean isRange() {
+    return by == Field.ID && first != last;
   }
 
-  private void verify(ResultSet rows, Books.Read read) throws SQLException {
+  @Override
+  public String sql() {
+    return "SELECT * FROM "
+        + table().qualifiedName()
+        + " WHERE "
+        + by.column()
+        + (isRange()
+            ? " BETWEEN ? AND ? ORDER BY id"
+            : first == last ? " = ?" : " = ? ORDER BY booked_at");
+  }
+
+  private @Nullable Object[] values() {
+    return isRange()
+        ? new Object[] {first, last}
+        : new @Nullable Object[] {table().value(by, first)};
+  }
+
+  @Override
+  public long @Nullable [] plainValues() {
+    if (inTransaction || by != Field.ID) {
+      return null;
+    }
+    return isRange() ? new long[] {first, last} : new long[] {first};
+  }
+
+  @Override
+  public void check(Rows rows, Books.Read read, ZoneId zone, Observer observer)
+      throws SQLException {
     Long2ObjectMap<Expectation> written = read.expectations(first, last);
     Expectation untouched = new Expectation();
     List<Field> fields = table().layout().fields();
