@@ -109,9 +109,9 @@ public final class RawQueries {
   private static void throwIfError(ByteBuffer answer) throws SQLException {
     int at = find(answer, 0, 'E');
     if (at >= 0) {
-      int length = answer.getInt(at + 1) - Integer.BYTES;
-      throw new PSQLException(
-          new ServerErrorMessage(new String(answer.array(), at + HEADER_BYTES, length, UTF_8)));
+      byte[] fields = new byte[answer.getInt(at + 1) - Integer.BYTES];
+      answer.get(at + HEADER_BYTES, fields);
+      throw new PSQLException(new ServerErrorMessage(new String(fields, UTF_8)));
     }
   }
 
