@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -42,8 +43,9 @@ import turntable.catalog.api.Tails;
 import turntable.catalog.state.Command.Result;
 
 /**
- * The state machine. Every read point needs its monitor, so that is never held for work on each of
- * many tables. A command holds {@code applying} as well, and may read under that alone.
+ * The state machine. Network threads need its monitor, so that is never held for work on each of
+ * many tables. A command holds {@code applying} as well, and may read under that alone. Read points
+ * need neither. A command is published to them before the monitor lets anyone else see it.
  */
 public final class CatalogState {
 
@@ -52,10 +54,12 @@ public final class CatalogState {
       long position, long horizon, int tables, long tailBytes, Map<Reason, Long> rejections) {}
 
   private final Object applying = new Object();
+  private final LongArrayList changed = new LongArrayList();
+  private final PublishedTables published;
   private final TableSet tables;
   private final Entries entries;
   private final IdMemory ids;
-  private final LockHistories locks = new LockHistories();
+  private final LockHistories locks = new LockHistories(this::noteChanged);
   private final Map<Long, Long> counters;
   private final Sequences sequences = new Sequences();
   private final Past past = new Past();
@@ -76,7 +80,9 @@ public final class CatalogState {
 
   public CatalogState(Limits limits, List<StateChunk> snapshot) {
     StateChunk.Header header = (StateChunk.Header) snapshot.getFirst();
-    tables = new TableSet(limits, header.position());
+    KeyBuckets buckets = new KeyBuckets(header.position());
+    published = new PublishedTables(buckets);
+    tables = new TableSet(limits, buckets, this::noteChanged);
     entries = new Entries(header.definitionsAt());
     ids = new IdMemory(limits.idPositions());
     counters = new TreeMap<>(header.counters());
@@ -109,12 +115,27 @@ public final class CatalogState {
         case StateChunk.AlterationRun run -> run.counts().forEach(sequences::put);
       }
     }
+    publish();
+    published.forgetOldChanges();
+  }
+
+  private void noteChanged(long tableId) {
+    // A commit changes its table's locks and then its rows.
+    if (changed.isEmpty() || changed.topLong() != tableId) {
+      changed.add(tableId);
+    }
+  }
+
+  private void publish() {
+    changed.forEach(id -> published.stage(position, id, tables.get(id), locks));
+    changed.clear();
+    published.publish(position, entries.definitionsAt());
   }
 
   /** {@code timeMillis} is only recorded, for history. */
   public Result apply(Command command, long timeMillis) {
     synchronized (applying) {
-      Supplier<Outcome> flip =
+      TableSet.PreparedFlip flip =
           switch (command) {
             case Command.Flip plain -> prepare(plain, false, timeMillis);
             case Command.ForceFlip(CommitId id, long[] tableIds, Engine to) ->
@@ -126,13 +147,26 @@ public final class CatalogState {
                     boolean distrust) ->
                 prepare(
                     new Command.Flip(commit.id(), tableIds, to, distrust), distrust, timeMillis);
-            default -> Outcome.Unknown::new;
+            default -> null;
           };
-      return apply(command, flip, timeMillis);
+      Result result;
+      synchronized (this) {
+        result =
+            apply(
+                command,
+                () -> new Outcome.Committed(position, Objects.requireNonNull(flip).takeEffect()),
+                timeMillis);
+        if (flip != null) {
+          changed.addElements(changed.size(), flip.undrafted());
+        }
+        publish();
+      }
+      published.forgetOldChanges();
+      return result;
     }
   }
 
-  private synchronized Result apply(Command command, Supplier<Outcome> flip, long timeMillis) {
+  private Result apply(Command command, Supplier<Outcome> flip, long timeMillis) {
     position++;
     if (edition.version() >= Past.SINCE_VERSION) {
       past.advance(position, timeMillis);
@@ -402,9 +436,12 @@ public final class CatalogState {
     return outcome instanceof Rejected ? outcome : flip.get();
   }
 
-  private Supplier<Outcome> prepare(Command.Flip flip, boolean evenIfThere, long timeMillis) {
-    Supplier<long[]> versions = tables.prepareFlip(flip, evenIfThere, position + 1, timeMillis);
-    return () -> new Outcome.Committed(position, versions.get());
+  private TableSet.PreparedFlip prepare(Command.Flip flip, boolean evenIfThere, long timeMillis) {
+    TableSet.PreparedFlip prepared =
+        tables.prepareFlip(flip, evenIfThere, position + 1, timeMillis);
+    prepared.forEachDrafted(
+        table -> published.stage(position + 1, table.head().id(), table, locks));
+    return prepared;
   }
 
   private boolean swap(Command.SwapCheckpoint swap) {
@@ -452,15 +489,8 @@ public final class CatalogState {
     return position;
   }
 
-  public synchronized ReadPoint readPoint(long[] tableIds) {
-    return ReadPoint.of(
-        position,
-        entries.definitionsAt(),
-        tableIds,
-        this::headOf,
-        locks::of,
-        locks::lineageSince,
-        tables::unchangedSince);
+  public ReadPoint readPoint(long[] tableIds) {
+    return published.readPoint(tableIds);
   }
 
   private @Nullable TableHead headOf(long tableId) {

@@ -3,6 +3,7 @@ package turntable.catalog.state;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Lineage;
@@ -21,6 +22,13 @@ final class LockHistories {
    * No snapshot has it, and no outcome depends on it. Without it, more holders lose their locks.
    */
   private final Long2LongMap lineages = new Long2LongOpenHashMap();
+
+  private final LongConsumer changed;
+
+  /** {@code changed} is told the id of each table whose history or lineage is changed. */
+  LockHistories(LongConsumer changed) {
+    this.changed = changed;
+  }
 
   LockHistory of(long tableId) {
     OfTable table = byTable.get(tableId);
@@ -65,16 +73,19 @@ final class LockHistories {
       lineages.putIfAbsent(tableId, history.any().otherPosition());
     }
     byTable.put(new OfTable(tableId, history.then(tenure, position, beyondRows)));
+    changed.accept(tableId);
   }
 
   void put(OfTable table) {
     lineages.remove(table.tableId());
     byTable.put(table);
+    changed.accept(table.tableId());
   }
 
   void remove(long tableId) {
     lineages.remove(tableId);
     byTable.remove(tableId);
+    changed.accept(tableId);
   }
 
   Stream<OfTable> all() {

@@ -3,7 +3,9 @@ package turntable.catalog.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,6 @@ import turntable.catalog.api.Corrected;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Part;
-import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.Room;
 import turntable.catalog.api.TableHead;
 
@@ -29,13 +30,16 @@ final class TableSet {
   private IdMap<TableState> byId = new IdMap<>(table -> table.head().id());
   private final KeyWindow recentKeys;
   private final KeyBuckets buckets;
+  private final LongConsumer changed;
   private long keysKept;
   private long tailBytes;
   private long checkpointBytes;
   private long changes;
 
-  TableSet(Limits limits, long position) {
-    buckets = new KeyBuckets(position);
+  /** {@code changed} is told the id of each table that is changed, apart from by a flip. */
+  TableSet(Limits limits, KeyBuckets buckets, LongConsumer changed) {
+    this.buckets = buckets;
+    this.changed = changed;
     this.limits = limits;
     recentKeys = new KeyWindow(limits.recentKeys());
     keysKept = limits.recentKeys();
@@ -51,17 +55,6 @@ final class TableSet {
 
   Stream<TableState> all() {
     return byId.copy();
-  }
-
-  /** Answers a {@link ReadPoint#aboutKey question}. Under an older definition, keys were others. */
-  long unchangedSince(long question) {
-    TableState table = get(ReadPoint.tableOf(question));
-    return table == null
-        ? Long.MAX_VALUE
-        : Math.max(
-            table.floor(),
-            table.versionCovering(
-                Math.max(buckets.lastWritten(question), table.head().definedAt())));
   }
 
   boolean holds(EntryChange.RequireUnwritten read) {
@@ -93,6 +86,7 @@ final class TableSet {
 
   void put(TableState table) {
     TableState old = byId.put(table);
+    changed.accept(table.head().id());
     changes++;
     count(old, -1);
     count(table, 1);
@@ -107,6 +101,7 @@ final class TableSet {
 
   void remove(long id) {
     count(byId.remove(id), -1);
+    changed.accept(id);
     changes++;
   }
 
@@ -117,19 +112,48 @@ final class TableSet {
     }
   }
 
-  /**
-   * Works out a flip, which only reads. The result makes it take effect, and gives the tables'
-   * versions. That is quick, unless a table has changed in between.
-   */
-  Supplier<long[]> prepareFlip(
-      Command.Flip flip, boolean evenIfThere, long position, long timeMillis) {
-    Supplier<long[]> inPlace = () -> adopt(flipIn(byId, flip, evenIfThere, position, timeMillis));
-    if (flip.tableIds().length <= FEW_TABLES) {
-      return inPlace;
+  /** A flip that has been worked out, and has had no effect yet. */
+  final class PreparedFlip {
+    private final long[] tableIds;
+    private final Function<IdMap<TableState>, Flipped> flipping;
+    private final @Nullable Flipped draft;
+    private final long draftedAt = changes;
+    private boolean tookDraft;
+
+    private PreparedFlip(long[] tableIds, Function<IdMap<TableState>, Flipped> flipping) {
+      this.tableIds = tableIds;
+      this.flipping = flipping;
+      draft = tableIds.length <= FEW_TABLES ? null : flipping.apply(byId.draft());
     }
-    Flipped draft = flipIn(byId.draft(), flip, evenIfThere, position, timeMillis);
-    long draftedAt = changes;
-    return () -> changes == draftedAt ? adopt(draft) : inPlace.get();
+
+    /** Gives each table as it will be, if the flip is large enough to have been drafted. */
+    void forEachDrafted(Consumer<TableState> action) {
+      if (draft != null) {
+        for (long id : tableIds) {
+          TableState table = draft.tables().get(id);
+          if (table != null) {
+            action.accept(table);
+          }
+        }
+      }
+    }
+
+    /** Gives the tables' versions. It is quick, unless a table has changed since the draft. */
+    long[] takeEffect() {
+      tookDraft = draft != null && changes == draftedAt;
+      return adopt(tookDraft ? Objects.requireNonNull(draft) : flipping.apply(byId));
+    }
+
+    /** The ids of the tables that may now differ from what was drafted, or from before. */
+    long[] undrafted() {
+      return tookDraft ? new long[0] : tableIds;
+    }
+  }
+
+  /** It only reads. */
+  PreparedFlip prepareFlip(Command.Flip flip, boolean evenIfThere, long position, long timeMillis) {
+    return new PreparedFlip(
+        flip.tableIds(), tables -> flipIn(tables, flip, evenIfThere, position, timeMillis));
   }
 
   private record Flipped(IdMap<TableState> tables, long[] versions, long addedBytes) {}
