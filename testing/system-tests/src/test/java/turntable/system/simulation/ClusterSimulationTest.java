@@ -127,6 +127,8 @@ class ClusterSimulationTest {
               "paid=",
               "error 23505=",
               "error 23514=",
+              "error 23503=",
+              "rolled back=",
               "flips=",
               "KILL=");
     }

@@ -16,6 +16,7 @@ final class FeeLedger {
   private static final int OPENING = 20;
   private static final String DECLINED = "23514";
   private static final String DUPLICATE = "23505";
+  private static final String NO_PARENT = "23503";
 
   private static final List<String> STATEMENTS =
       List.of(
@@ -42,6 +43,8 @@ final class FeeLedger {
       """
           .formatted(String.join(";", STATEMENTS).replace('$', 'p'));
 
+  private static final String CALL = "SELECT * FROM pay($1, $2, $3)";
+
   private final World world;
   private final Journal journal;
   private final boolean calm;
@@ -55,7 +58,12 @@ final class FeeLedger {
   private final Map<Long, List<String>> receipts = new HashMap<>();
 
   private final Set<Long> foundPaid = new HashSet<>();
+
+  /** The ids of the entries that were shown and then rolled back. */
+  private final Set<String> undoneEntries = new HashSet<>();
+
   private long payments;
+  private long mistakes;
   private long highestCountHeard;
 
   /** While it is {@code calm}, nothing may be refused. */
@@ -85,6 +93,10 @@ final class FeeLedger {
   }
 
   void pay(Client client) {
+    if (world.oneIn(8)) {
+      err(client, world.oneIn(2));
+      return;
+    }
     long payment = payments > 0 && world.oneIn(8) ? payments : ++payments;
     long[] parameters = {
       payment, 1 + world.random.nextInt(ACCOUNTS - 1), world.random.nextInt(21) - 11
@@ -103,7 +115,7 @@ final class FeeLedger {
       journal.count("error " + failure.state);
       boolean ordinary = List.of(DECLINED, DUPLICATE).contains(failure.state);
       require(
-          ordinary || (!calm && failure.state.matches("40001|08.*|57P0.")),
+          ordinary || isExcused(failure),
           "payment " + payment + " got " + failure.getMessage());
       if (failure.state.equals(DUPLICATE)) {
         foundPaid.add(payment);
@@ -113,6 +125,42 @@ final class FeeLedger {
       }
       insist(client, "ROLLBACK");
     }
+  }
+
+  /** A payment that is rolled back, or names no account. What it is told must be true all the same. */
+  private void err(Client client, boolean rollsBack) {
+    long payment = -++mistakes;
+    long[] parameters = {payment, rollsBack ? 1 + world.random.nextInt(ACCOUNTS - 1) : ACCOUNTS, -1};
+    long heardBefore = highestCountHeard;
+    try {
+      Client.Answer answer =
+          rollsBack
+              ? client.runToRows("BEGIN;" + String.join(";", STATEMENTS) + ";ROLLBACK", parameters)
+              : sendOrphan(client, parameters);
+      require(rollsBack, "payment " + payment + " needed no parent");
+      String[] entry = answer.rows().getFirst();
+      long seen = Long.parseLong(entry[1]) - 1;
+      require(seen >= heardBefore, "payment " + payment + " missed one that had been answered");
+      require(undoneEntries.add(entry[0]), "entry " + entry[0] + " was given twice");
+      highestCountHeard = Math.max(highestCountHeard, seen);
+      journal.count("rolled back");
+    } catch (Client.Failure failure) {
+      journal.count("error " + failure.state);
+      require(
+          (!rollsBack && failure.state.equals(NO_PARENT)) || isExcused(failure),
+          "payment " + payment + " got " + failure.getMessage());
+      insist(client, "ROLLBACK");
+    }
+  }
+
+  private Client.Answer sendOrphan(Client client, long[] parameters) {
+    return onlyPieces && world.oneIn(2)
+        ? client.run(CALL, parameters)
+        : client.runToRows("BEGIN;" + String.join(";", STATEMENTS) + ";COMMIT", parameters);
+  }
+
+  private boolean isExcused(Client.Failure failure) {
+    return !calm && failure.state.matches("40001|08.*|57P0.");
   }
 
   private Client.Answer send(Client client, long[] parameters) {
@@ -128,7 +176,7 @@ final class FeeLedger {
       case 1, 2 -> client.run(AS_WITH, parameters);
       case 3, 4, 5 -> client.runToRows("BEGIN;" + all + ";COMMIT", parameters);
       case 6, 7, 8, 9 -> client.runToRows(all, parameters);
-      default -> client.run("SELECT * FROM pay($1, $2, $3)", parameters);
+      default -> client.run(CALL, parameters);
     };
   }
 
@@ -161,6 +209,7 @@ final class FeeLedger {
           saved.put(payment, List.of(row[0], row[1])) == null,
           "payment " + payment + " was saved twice");
       require(Long.parseLong(row[1]) == saved.size(), "entry " + List.of(row) + " is out of order");
+      require(!undoneEntries.contains(row[0]), "entry " + row[0] + " was given twice");
       require(doubts.getOrDefault(payment, 0) > 0, "payment " + payment + " was refused and saved");
     }
     receipts.forEach((payment, entry) ->

@@ -17,7 +17,7 @@ record Families(Session session, Keys keys, RandomGenerator random) {
           "CREATE TABLE holdings (k bigint PRIMARY KEY, owner bigint REFERENCES owners ON DELETE CASCADE)",
           "CREATE TABLE pledges (k bigint PRIMARY KEY, owner bigint REFERENCES owners DEFERRABLE INITIALLY DEFERRED)");
 
-  private static final String VIOLATION = "23503";
+  static final String VIOLATION = "23503";
 
   /** Each owner is busy only briefly, so an orphan mostly stays one. */
   private static final int IDS_PER_OWNER = 60;

@@ -177,6 +177,14 @@ final class Session implements AutoCloseable {
     rolledBack = true;
   }
 
+  /** Sends a whole transaction at once. */
+  void executeAndRollBack(String sql, long... parameters) throws SQLException {
+    inTransaction = true;
+    execute("BEGIN; " + sql + "; ROLLBACK", parameters);
+    inTransaction = false;
+    rolledBack = true;
+  }
+
   /** Returns the number of rows written. */
   long execute(String sql, long... parameters) throws SQLException {
     return timed(

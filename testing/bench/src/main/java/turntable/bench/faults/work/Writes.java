@@ -28,6 +28,10 @@ final class Writes {
     TRANSFER,
     SAVEPOINT,
     ROLLBACK,
+    WHOLE_TRANSFER,
+    WHOLE_ROLLBACK,
+    WHOLE_ORPHAN,
+    TRANSFER_BY_FUNCTION,
     PAYOUT,
     REPEATABLE_WRITE,
     READ_INSIDE,
@@ -51,6 +55,21 @@ final class Writes {
   private static final String MERGE =
       " DO UPDATE SET n = t.n + 1, latest = excluded.latest, total = t.total + excluded.total, trail = t.trail || excluded.trail";
   private static final int LONGEST_THOUGHT_MILLIS = 8;
+
+  private static final String WHOLE = "UPDATE accounts" + APPEND + "; UPDATE savings" + APPEND;
+
+  /** Its second write takes a value from its first, which may have another writer. */
+  static final List<String> SET_UP =
+      List.of(
+          """
+          CREATE FUNCTION transfer(id bigint, source bigint, target bigint) RETURNS void LANGUAGE plpgsql AS $$
+          DECLARE seen bigint; BEGIN
+            UPDATE accounts SET n = n + 1, latest = id, total = total - id, trail = trail || ' ' || id
+              WHERE k = source RETURNING latest INTO STRICT seen;
+            UPDATE savings SET n = n + 1, latest = seen, total = total + seen, trail = trail || ' ' || seen
+              WHERE k = target;
+          END $$
+          """);
 
   private final Session session;
   private final Keys keys;
@@ -85,6 +104,11 @@ final class Writes {
                 transfer();
                 session.rollBack();
               };
+          case WHOLE_TRANSFER -> () -> session.execute(WHOLE, wholeTransfer());
+          case WHOLE_ROLLBACK -> () -> session.executeAndRollBack(WHOLE, wholeTransfer());
+          case WHOLE_ORPHAN -> this::transferWithOrphan;
+          case TRANSFER_BY_FUNCTION ->
+              () -> session.execute("SELECT transfer(?, ?, ?)", id, touch(-id), touch(id));
           case PAYOUT -> this::payOnce;
           case REPEATABLE_WRITE -> this::readThenWrite;
           case READ_INSIDE -> this::transferAndRead;
@@ -221,6 +245,30 @@ final class Writes {
     append(ledgers.getLast(), key, id, Touch.ANYWHERE);
     if (random.nextBoolean()) {
       expectOwnWrite("SELECT n, latest FROM " + ledgers.getLast().table() + " WHERE k = ?", key);
+    }
+  }
+
+  /** Picks the row that a transfer takes from, or gives to. */
+  private long touch(long amount) {
+    Ledger ledger = amount < 0 ? Ledger.ACCOUNTS : Ledger.SAVINGS;
+    touches.add(new Touch(ledger, pick(ledger), amount, Touch.ANYWHERE));
+    return touches.getLast().key();
+  }
+
+  /** The parameters of {@link #WHOLE}. */
+  private long[] wholeTransfer() {
+    return new long[] {id, -id, id, touch(-id), id, id, id, touch(id)};
+  }
+
+  /** No owner has a negative key. If this is acknowledged all the same, the checker finds out. */
+  private void transferWithOrphan() throws SQLException {
+    try {
+      session.execute(WHOLE + "; INSERT INTO holdings VALUES (-1, -1)", wholeTransfer());
+    } catch (SQLException e) {
+      if (!Families.VIOLATION.equals(e.getSQLState())) {
+        throw e;
+      }
+      session.rollBack();
     }
   }
 
