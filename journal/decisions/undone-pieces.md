@@ -1,7 +1,7 @@
 # A piece that is rolled back, or lacks a parent
 
 **Problem.** A transaction that ends in `ROLLBACK`, or whose foreign key finds no parent, leaves the [one-piece path](one-piece-commits.md) and holds the busy row statement by statement.
-One such in a hundred about halves everyone's rate. A first prototype that answered them inside the batch acknowledged work that it had not saved. So the rules were modelled. They are not built yet.
+One such in a hundred about halves everyone's rate. A first prototype that answered them inside the batch acknowledged work that it had not saved. So the rules were modelled first.
 
 | Option | Verdict |
 | --- | --- |
@@ -27,3 +27,25 @@ The lock on the missing key is easy to miss. The parent *was* missing when the w
 
 The first model lacked two of these rules. Its catalog rejected every commit of a deposed writer, where the real one does so only if another writer has committed to a table that the commit names.
 And its answers were never lost. Both tables still have one writer here; for two, see [guest links](guest-links.md).
+
+## As built
+
+A failed piece had a commit of its own before, which waited for the chain beside it. It now takes the same way as any other, so that path is gone.
+The writer says only which key lacked its parent, and the proxy words the error. A deferred key's error comes at the `COMMIT`.
+A piece still goes statement by statement if two foreign keys of one statement fail, if the child may have been changed again, or if its table is partitioned.
+
+Two mistakes were about a function's order of events. A `RAISE` right after the insert hid the key's error, and so did a failing `INTO`, which a model tester found.
+
+## A slow neighbour
+
+A waiting piece now counts as one of a crowd if its whole lane has over four waiting, or five sessions have come meanwhile. One batch uses the locks of all the waits that have been granted.
+A piece that only *reads* a row which an open transaction has changed still leaves the path, since PostgreSQL would not wait there.
+
+| Sales through one row, 64 clients, 1 ms, four cores, one run each | Before | After |
+| --- | --- | --- |
+| Pieces set aside for each commit, with 1% rolled back | 0.40 | 0 |
+| Runs for each commit then; with none rolled back it is 1.3, of which 0.3 warm the other engine | 1.66 | 1.26 |
+| Pieces set aside, with 1% statement by statement | 0.45 | 0.51 |
+
+The machine's load rose from 35 to 79 meanwhile, and the same work ran at 636 to 1,379 a second, so the rates say nothing.
+With 64 clients hardly a piece fell back before either, so **no gain was shown for the last two changes.** Only `PieceLocksTest` shows the first of them at work.

@@ -34,9 +34,11 @@ public final class Partnership {
 
   /**
    * With {@code draws}, the batch has settled, and the partner draws the values that it guessed.
-   * {@code drawn} says that either writer draws now, or has drawn.
+   * {@code drawn} says that either writer draws now, or has drawn. The batch may use the locks that
+   * its {@code lenders} have waited for.
    */
-  public record Turn(long batch, List<Entry> pieces, boolean draws, boolean drawn) {}
+  public record Turn(
+      long batch, List<Entry> pieces, boolean draws, boolean drawn, List<Long> lenders) {}
 
   /** {@code request} is null if the partner has it from an earlier turn. */
   public record Entry(long id, @Nullable Request request, Influence leaders) {}
@@ -67,10 +69,14 @@ public final class Partnership {
   /**
    * Where the run ended early: with an error, with a refusal, or with neither at another's lock.
    */
-  public record Stop(int position, Reply.@Nullable Failed failure, Reply.@Nullable Why refusal) {}
+  public record Stop(
+      int position,
+      Reply.@Nullable Failed failure,
+      Reply.@Nullable Why refusal,
+      Piece.@Nullable Orphan orphan) {}
 
-  /** Here and below, values are as {@link Values} encodes them. */
-  public record Key(int position, long tableId, int constraint, byte[] values) {
+  /** Here and below, values are as {@link Values} encodes them. See {@link Piece.KeyCheck}. */
+  public record Key(int position, long tableId, int constraint, byte[] values, long keyId) {
     public boolean isSameAs(Key other) {
       return position == other.position
           && tableId == other.tableId

@@ -16,9 +16,17 @@ import turntable.sql.type.SqlType;
  * @param premises the conditions under which its plans and its rights hold
  * @param tables all that it writes, reads or finds parents in, by rising id
  * @param partner the writer of those that have another than the node that it is sent to
+ * @param undone whether it ends in ROLLBACK
  */
 public record Piece(
-    List<EntryChange> premises, List<Table> tables, List<Step> steps, @Nullable Address partner) {
+    List<EntryChange> premises,
+    List<Table> tables,
+    List<Step> steps,
+    @Nullable Address partner,
+    boolean undone) {
+  /** The cluster version from which engines know of pieces that are undone, and of orphans. */
+  public static final int UNDONE_SINCE = 7;
+
   /** Gives a proxy the answers of its pieces before they commit, as the writer may then die. */
   public static final Method<Foretold, Method.Nothing> FORETELL =
       Method.of("proxy.foretell", Foretold.class, Method.Nothing.class);
@@ -68,8 +76,13 @@ public record Piece(
    *
    * @param watch for a child, its columns are in the order of the parent's key
    * @param constraint that key: 0 for the primary one, or one more than its place among the unique
+   * @param keyId the foreign key, or 0 if only a statement by itself can report an {@link Orphan}
    */
-  public record KeyCheck(KeyWatch watch, long parentId, int constraint, boolean deferred) {}
+  public record KeyCheck(
+      KeyWatch watch, long parentId, int constraint, boolean deferred, long keyId) {}
+
+  /** A child's key that has no parent. The proxy words the error. */
+  public record Orphan(long keyId, byte[] values) {}
 
   /** Where a step's rows go, as in {@code WriteSteps.Step}. */
   public record Passing(int feeds, int touches, int width, List<SqlType> types) {}

@@ -67,12 +67,14 @@ public sealed interface Reply {
    * @param answers of its statements, up to any that failed
    * @param drawn the last value of each sequence, the latest last
    * @param halt null unless the failure was in a stored function
+   * @param orphan null unless the failure was a foreign key's
    */
   record Ran(
       List<Piece.Answer> answers,
       @Nullable Failed failure,
       List<LastValue> drawn,
-      Flow.@Nullable Halt halt)
+      Flow.@Nullable Halt halt,
+      Piece.@Nullable Orphan orphan)
       implements Reply {
     public boolean areUsual() {
       return failure == null && drawn.isEmpty() && answers.stream().allMatch(Piece.Answer::isUsual);

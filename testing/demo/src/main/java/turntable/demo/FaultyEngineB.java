@@ -124,7 +124,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
         piece.premises(),
         piece.tables(),
         piece.steps().stream().map(this::edit).toList(),
-        piece.partner());
+        piece.partner(),
+        piece.undone());
   }
 
   private Piece.Step edit(Piece.Step step) {

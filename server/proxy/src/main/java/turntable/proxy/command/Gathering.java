@@ -25,6 +25,7 @@ public final class Gathering {
   private final List<Sent> sent = new ArrayList<>();
   private final List<Prepared> prepared = new ArrayList<>();
   private boolean complete;
+  private boolean undone;
   private boolean oneString;
 
   Gathering(Session session, Planning planning, Statements statements) {
@@ -66,7 +67,7 @@ public final class Gathering {
       sent.add(new Sent(planned, call, !oneString));
       return sent.size() <= OnePiece.MAX_STATEMENTS;
     }
-    complete = statement instanceof Prepared.Utility utility && commits(utility.tree());
+    complete = statement instanceof Prepared.Utility utility && endsWith(utility.tree());
     return complete;
   }
 
@@ -90,7 +91,7 @@ public final class Gathering {
     complete =
         own.size() == rest.size()
             ? !session.transaction().inBlock()
-            : commits(rest.get(own.size()).tree());
+            : endsWith(rest.get(own.size()).tree());
     try {
       complete = complete && own.stream().allMatch(each -> add(each.text()));
     } catch (SqlException _) {
@@ -101,9 +102,13 @@ public final class Gathering {
   }
 
   /** AND CHAIN fails outside a block. */
-  private boolean commits(Statement tree) {
-    return tree instanceof Statement.Commit(boolean chain)
-        && (!chain || session.transaction().inBlock());
+  private boolean endsWith(Statement tree) {
+    undone = tree instanceof Statement.Rollback;
+    return switch (tree) {
+      case Statement.Commit(boolean chain) -> !chain || session.transaction().inBlock();
+      case Statement.Rollback(boolean chain) -> !chain || session.transaction().inBlock();
+      default -> false;
+    };
   }
 
   /** For a Sync or the end of a string, which commits unless a block is open. */
@@ -124,7 +129,7 @@ public final class Gathering {
             .allMatch(each ->
                 !(each instanceof Planned)
                     || sent.stream().anyMatch(run -> run.statement().equals(each)))) {
-      statements.runPiece(sent, prepared);
+      statements.runPiece(sent, prepared, undone);
     }
   }
 }

@@ -120,22 +120,27 @@ public final class Statements {
     return new Gathering(session, planning, this);
   }
 
-  void runPiece(List<Sent> statements, List<Prepared> prepared) {
+  void runPiece(List<Sent> statements, List<Prepared> prepared, boolean undone) {
     ahead.clear();
-    piece.run(statements);
+    piece.run(statements, undone);
     if (piece.hasRun()) {
       ahead.addAll(prepared);
     }
   }
 
-  /** Takes no lock and no read point. Null unless the text is one query, write or COMMIT. */
+  /**
+   * Takes no lock and no read point. Null unless the text is one query or write, COMMIT or
+   * ROLLBACK.
+   */
   @Nullable Prepared prepareAhead(String text, List<SqlType> declared) {
     Planned planned = planning.find(text, declared);
     if (planned == null) {
       List<Sourced<Statement>> script = parse(text);
       Statement tree = script.size() == 1 ? script.getFirst().tree() : null;
       if (!(tree instanceof Statement.Plannable plannable)) {
-        return tree instanceof Statement.Commit ? new Prepared.Utility(text, tree, declared) : null;
+        return (tree instanceof Statement.Commit || tree instanceof Statement.Rollback)
+            ? new Prepared.Utility(text, tree, declared)
+            : null;
       }
       planned = planning.plan(text, plannable, declared);
     }
@@ -331,6 +336,7 @@ public final class Statements {
 
   /** Does all that the transaction's statements and routines have put off until its commit. */
   private void prepareCommit() {
+    piece.requireNoError();
     executor.runDeferred(true);
     for (Portal held : context.portals().toHold()) {
       session.alsoRunning(held.cancellation());

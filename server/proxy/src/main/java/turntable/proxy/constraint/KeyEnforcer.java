@@ -28,7 +28,6 @@ import turntable.proxy.execution.Executor;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.DeferredChecks;
 import turntable.proxy.transaction.KeyChange;
 import turntable.proxy.transaction.Pending;
@@ -48,7 +47,6 @@ import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
-import turntable.sql.type.Types;
 
 /**
  * Acts on what one statement did to the two sides of foreign keys, with further statements in its
@@ -562,14 +560,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
   }
 
   private @Nullable String shown(Link.End end, Keys one) {
-    if (!session.roles().rights(transaction.entries()).readsAllOf(end.table())) {
-      return null;
-    }
-    StatementContext context = new StatementContext(session);
-    List<@Nullable Object> key = one.values().getFirst();
-    return IntStream.range(0, key.size())
-        .mapToObj(i -> Types.codec(one.types().get(i)).toText(requireNonNull(key.get(i)), context))
-        .collect(Collectors.joining(", "));
+    return KeySides.shown(end, one.values().getFirst(), transaction.entries(), session);
   }
 
   private long run(Keys keys, Function<KeyQueries, Sql> statement) {

@@ -4,12 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.engineapi.KeyWatch;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Link;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.plan.ChangedColumns;
 import turntable.sql.plan.Plan;
@@ -18,6 +24,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.type.Types;
 
 /** Finds the sides of foreign keys that a write may affect. */
 public final class KeySides {
@@ -66,6 +73,20 @@ public final class KeySides {
       }
     }
     return sides;
+  }
+
+  /** A key's values for an error's detail. Null if the session may not read them. */
+  public static @Nullable String shown(
+      Link.End end, List<@Nullable Object> key, Entries entries, Session session) {
+    if (!session.roles().rights(entries).readsAllOf(end.table())) {
+      return null;
+    }
+    StatementContext context = new StatementContext(session);
+    return IntStream.range(0, end.columns().size())
+        .mapToObj(i ->
+            Types.codec(end.columns().get(i).type().unmodified())
+                .toText(requireNonNull(key.get(i)), context))
+        .collect(Collectors.joining(", "));
   }
 
   /**

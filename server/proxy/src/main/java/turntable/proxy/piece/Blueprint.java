@@ -130,7 +130,11 @@ final class Blueprint {
 
   /** What the client is told of the failure of its piece. */
   SqlException errorOf(Reply.Ran ran) {
-    SqlException failure = requireNonNull(ran.failure()).toException();
+    Piece.Orphan orphan = ran.orphan();
+    SqlException failure =
+        orphan == null
+            ? requireNonNull(ran.failure()).toException()
+            : KeyChecks.errorOf(orphan, entries, session);
     Flow.Halt halt = ran.halt();
     if (halt == null) {
       return failure;
@@ -237,8 +241,7 @@ final class Blueprint {
       Piece.@Nullable Passing passing,
       boolean last,
       @Nullable Flow flow) {
-    List<Piece.KeyCheck> checks =
-        suits(plan) ? KeyChecks.of(plan, entries, session.transaction()) : null;
+    List<Piece.KeyCheck> checks = suits(plan) ? KeyChecks.of(plan, entries, session) : null;
     if (checks == null || (passing != null && !plan.sessionValues().calls().isEmpty())) {
       return false;
     }

@@ -50,7 +50,7 @@ public final class OnePiece {
   private final RoutineRunner routines;
   private final Courier courier;
 
-  /** What each statement that has run is yet to be told. The last may throw. */
+  /** What each statement that has run is yet to be told. The last may throw, or be the commit's. */
   private final Deque<Supplier<Answer>> owed = new ArrayDeque<>(0);
 
   // Numbers of transactions.
@@ -99,10 +99,17 @@ public final class OnePiece {
         && call.place().isAlone()
         && mayStart()
         && isSeveral(statement)) {
-      run(List.of(new Sent(statement, call, false)));
+      run(List.of(new Sent(statement, call, false)), false);
     }
     triedIn = transaction.number();
     return hasRun() ? owed.remove().get() : null;
+  }
+
+  /** At the transaction's commit, reports the error of a deferred check. */
+  public void requireNoError() {
+    if (hasRun() && !owed.isEmpty()) {
+      var _ = owed.removeLast().get();
+    }
   }
 
   /** Any other lone write is committed by its writer as it is. */
@@ -115,13 +122,16 @@ public final class OnePiece {
     return !sides.isEmpty() && sides.stream().noneMatch(side -> side.watch().referenced());
   }
 
-  /** Runs all that is left of the transaction and commits it, or else does nothing. */
-  public void run(List<Sent> statements) {
+  /**
+   * Runs all that is left of the transaction, and commits it unless it is {@code undone}. Or else
+   * it does nothing.
+   */
+  public void run(List<Sent> statements, boolean undone) {
     triedIn = transaction.number();
     Conditions conditions = session.host().state().conditions();
-    if (Shortcut.WRITE_IN_PIECE.allows(conditions)) {
+    if (Shortcut.WRITE_IN_PIECE.allows(conditions) && (!undone || courier.carriesUndone())) {
       try {
-        session.whileRunning(() -> deliver(statements, conditions));
+        session.whileRunning(() -> deliver(statements, undone, conditions));
       } catch (SqlException failure) {
         if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
           unresolvedIn = transaction.number();
@@ -131,7 +141,7 @@ public final class OnePiece {
     }
   }
 
-  private void deliver(List<Sent> statements, Conditions conditions) {
+  private void deliver(List<Sent> statements, boolean undone, Conditions conditions) {
     boolean resend = false;
     Deadline longWait = Deadline.after(TimeLimits.LOCK_KEPT);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
@@ -161,7 +171,7 @@ public final class OnePiece {
       if (attempt > 0 && longWait.passed()) {
         delivery.noteLostTurn();
       }
-      switch (new Sending(blueprint, premises, delivery, engines, resend).make()) {
+      switch (new Sending(blueprint, premises, delivery, engines, undone, resend).make()) {
         case Delivery.Answered answered -> {
           courier.noteSuited(blueprint.shape(), true);
           keep(answered, statements, blueprint, delivery);

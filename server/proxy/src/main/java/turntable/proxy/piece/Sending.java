@@ -30,6 +30,7 @@ final class Sending implements Runner {
   private final Premises premises;
   private final Delivery delivery;
   private final EngineCalls engines;
+  private final boolean undone;
   private final boolean resend;
   private final ReadPoint point;
   private final List<Piece.Step> admitted = new ArrayList<>();
@@ -44,11 +45,13 @@ final class Sending implements Runner {
       Premises premises,
       Delivery delivery,
       EngineCalls engines,
+      boolean undone,
       boolean resend) {
     this.blueprint = blueprint;
     this.premises = premises;
     this.delivery = delivery;
     this.engines = engines;
+    this.undone = undone;
     this.resend = resend;
     this.point = delivery.assumed(premises.definitionsAt());
   }
@@ -68,6 +71,7 @@ final class Sending implements Runner {
         receipt =
             delivery.send(
                 admitted,
+                undone,
                 premises,
                 blueprint.entries(),
                 steps.getFirst().invocation().cancellation());

@@ -115,8 +115,7 @@ final class FeeLedger {
       journal.count("error " + failure.state);
       boolean ordinary = List.of(DECLINED, DUPLICATE).contains(failure.state);
       require(
-          ordinary || isExcused(failure),
-          "payment " + payment + " got " + failure.getMessage());
+          ordinary || isExcused(failure), "payment " + payment + " got " + failure.getMessage());
       if (failure.state.equals(DUPLICATE)) {
         foundPaid.add(payment);
       }
@@ -127,10 +126,14 @@ final class FeeLedger {
     }
   }
 
-  /** A payment that is rolled back, or names no account. What it is told must be true all the same. */
+  /**
+   * A payment that is rolled back, or names no account. What it is told must be true all the same.
+   */
   private void err(Client client, boolean rollsBack) {
-    long payment = -++mistakes;
-    long[] parameters = {payment, rollsBack ? 1 + world.random.nextInt(ACCOUNTS - 1) : ACCOUNTS, -1};
+    long payment = - ++mistakes;
+    long[] parameters = {
+      payment, rollsBack ? 1 + world.random.nextInt(ACCOUNTS - 1) : ACCOUNTS, -1
+    };
     long heardBefore = highestCountHeard;
     try {
       Client.Answer answer =

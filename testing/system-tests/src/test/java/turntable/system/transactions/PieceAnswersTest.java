@@ -80,6 +80,8 @@ class PieceAnswersTest {
       BEGIN
         INSERT INTO entries (account, cents) VALUES (a, n);
         IF n > 35 THEN RAISE division_by_zero; END IF;
+        IF n < 5 THEN INSERT INTO entries (account) VALUES (a + 4) RETURNING id + 3e9 INTO a; END IF;
+        IF n > 25 THEN INSERT INTO entries (account) VALUES (a + 4); RAISE 'undone'; END IF;
         INSERT INTO history VALUES (a, currval('entries_id_seq'));
       END $$;
       CREATE FUNCTION book(k text, a int, n int) RETURNS TABLE (state text, rest bigint) LANGUAGE plpgsql AS $$
@@ -237,15 +239,15 @@ class PieceAnswersTest {
       }
       List<String> statements = transactions.apply(random, round);
       String body = String.join("; ", statements);
-      String sql = random.nextBoolean() ? body : "BEGIN; " + body + "; COMMIT";
+      String end = round % 6 == 5 ? "ROLLBACK" : "COMMIT";
+      String sql =
+          random.nextBoolean() && end.equals("COMMIT") ? body : "BEGIN; " + body + "; " + end;
       List<String> expected = answers(oracle, List.of(sql));
       assertThat(answers(whole, List.of(sql))).as(sql).isEqualTo(expected);
       List<String> apart =
           answers(
               stepwise,
-              Stream.of(List.of("BEGIN"), statements, List.of("COMMIT"))
-                  .flatMap(List::stream)
-                  .toList());
+              Stream.of(List.of("BEGIN"), statements, List.of(end)).flatMap(List::stream).toList());
       assertThat(apart.size() == expected.size() ? apart : apart.subList(1, apart.size() - 1))
           .as(sql)
           .isEqualTo(expected);
@@ -276,6 +278,10 @@ class PieceAnswersTest {
         .toList();
   }
 
+  private static String detailOfKey(ServerErrorMessage told) {
+    return told.getSQLState().equals("23503") ? told.getDetail() + told.getConstraint() : "";
+  }
+
   /** Every result of the requests, or only the first error, as the driver then gives no more. */
   private static List<String> answers(Connection connection, List<String> requests)
       throws SQLException {
@@ -299,7 +305,7 @@ class PieceAnswersTest {
         String line =
             String.valueOf(told.getWhere())
                 .replaceAll("(?s).*( line \\d+ at (RAISE|SQL statement))|.*", "$1");
-        return List.of(error.getSQLState() + " " + told.getMessage() + line);
+        return List.of(error.getSQLState() + " " + told.getMessage() + line + detailOfKey(told));
       }
     }
   }

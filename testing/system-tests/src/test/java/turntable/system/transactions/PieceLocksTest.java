@@ -37,10 +37,7 @@ class PieceLocksTest extends TappedCluster {
   @ValueSource(strings = {"a", "b"})
   void aCrowdBehindALongHolderGoesOnTogetherAndInOrder(String engineOfLog) throws SQLException {
     one.must("ALTER TABLE log SET ENGINE " + engineOfLog, "BEGIN", PAY);
-    AtomicInteger apart =
-        tap("proxy-2")
-            .count(message ->
-                message instanceof Request request && request.work() instanceof Request.Write);
+    AtomicInteger apart = countSingleStatements("proxy-2");
     List<Client> crowd = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       crowd.add(new Client(cluster.connect("proxy-2"), schema));
@@ -102,6 +99,55 @@ class PieceLocksTest extends TappedCluster {
         .isEqualTo(IntStream.rangeClosed(1, 48 * 45).boxed().toList());
     assertThat(one.must("SELECT count(*) FROM own WHERE id = v"))
         .isEqualTo(String.valueOf(48 * 45));
+    for (Client client : crowd) {
+      client.close();
+    }
+  }
+
+  private AtomicInteger countSingleStatements(String proxy) {
+    return tap(proxy)
+        .count(message ->
+            message instanceof Request request && request.work() instanceof Request.Write);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void oneThatChangesNothingIsAnsweredAsAPiece(String engineOfLog) {
+    one.must(
+        "ALTER TABLE log SET ENGINE " + engineOfLog,
+        "CREATE TABLE late (id int PRIMARY KEY, account int REFERENCES t INITIALLY DEFERRED)",
+        PAY);
+    AtomicInteger apart = countSingleStatements("proxy-1");
+    one.must("BEGIN; " + PAY + "; INSERT INTO late VALUES (1, 9); ROLLBACK");
+    assertThat(one.run(ADD + "; INSERT INTO log (account) VALUES (9)")).isEqualTo("error 23503");
+    assertThat(one.run("BEGIN; " + ADD + "; INSERT INTO late VALUES (1, 9); COMMIT"))
+        .isEqualTo("error 23503");
+    assertThat(one.run("INSERT INTO late VALUES (1, 9)")).isEqualTo("error 23503");
+    assertThat(apart).hasValue(0);
+
+    one.must("INSERT INTO late VALUES (1, 9); UPDATE late SET account = 1 WHERE id = 1");
+    assertThat(two.must("SELECT v, nextval('log_id_seq'), account FROM t, late WHERE t.id = 1"))
+        .isEqualTo("1|4|1");
+  }
+
+  @Test
+  void oneThatWaitsInABusyLaneStaysAPiece() throws SQLException {
+    String piece = "UPDATE t SET v = v + 1 WHERE id = %d; INSERT INTO log (v) VALUES (0)";
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      crowd.add(new Client(cluster.connect("proxy-2"), schema));
+      crowd.getLast().must(piece.formatted(2));
+    }
+    one.must("BEGIN", ADD);
+    AtomicInteger apart = countSingleStatements("proxy-2");
+    CompletableFuture<String> waiting = two.start(piece.formatted(1));
+    for (int round = 0; round < 60; round++) {
+      one.must("SELECT pg_sleep(0.01)");
+      crowd.forEach(client -> client.must(piece.formatted(2)));
+    }
+    one.must("COMMIT");
+    assertThat(waiting.join()).isEqualTo("1 rows");
+    assertThat(apart).hasValue(0);
     for (Client client : crowd) {
       client.close();
     }

@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -205,14 +204,6 @@ public final class Head {
 
   public boolean isPending(RowKey key) {
     return overlay.containsKey(key);
-  }
-
-  /** Will tell whether all the links so far commit, as the last does only if the others have. */
-  public CompletableFuture<Boolean> allCommit() {
-    Link last = appending.call(() -> Optional.ofNullable(pending.peekLast())).orElse(null);
-    return last == null
-        ? CompletableFuture.completedFuture(true)
-        : last.outcome().thenApply(Outcome.Committed.class::isInstance);
   }
 
   private Seen look(RowKey key) {

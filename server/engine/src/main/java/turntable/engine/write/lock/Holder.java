@@ -62,6 +62,9 @@ public final class Holder {
   /** If it only keeps a row for a request that is to come back, since when that has waited. */
   OptionalLong reservedSince = OptionalLong.empty();
 
+  /** The transactions whose locks do not keep it off. */
+  volatile Collection<Long> lenders = List.of();
+
   private long keptBytes;
 
   /** When it came, or last stopped waiting for a lock here. */
@@ -89,6 +92,11 @@ public final class Holder {
   public void borrow() {
     borrowed = true;
     leave();
+  }
+
+  /** For a batch of pieces, which may use what is locked for its lane. */
+  public void borrowFrom(Collection<Long> transactions) {
+    lenders = transactions;
   }
 
   /**

@@ -198,7 +198,9 @@ final class Lock {
   }
 
   private boolean keepsOff(Hold hold, Holder holder, LockMode mode) {
-    if (hold.holder == holder || !hold.mode.blocks(mode)) {
+    if (hold.holder == holder
+        || !hold.mode.blocks(mode)
+        || holder.lenders.contains(hold.holder.transaction)) {
       return false;
     }
     OptionalLong reserved = hold.holder.reservedSince;

@@ -72,6 +72,11 @@ final class CallState {
     }
   }
 
+  /** For a step whose foreign key has failed, so that the call has not gone on after all. */
+  void stay() {
+    leap = 0;
+  }
+
   boolean handlesErrorsOf(int index) {
     return guarded && index == step && leap >= 0;
   }

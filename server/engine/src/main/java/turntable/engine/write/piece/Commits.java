@@ -44,7 +44,7 @@ final class Commits {
     for (int i = 0; i < runs.size(); i++) {
       try {
         PieceRun run = runs.get(i);
-        outcomes.add(run.writes() ? commit(run) : confirm(run));
+        outcomes.add(commit(run));
       } catch (RuntimeException | Error failure) {
         if (!(failure instanceof AgainException)) {
           runs.get(i).arrival().reply().complete(replyTo(new Outcome.Unknown()));
@@ -60,13 +60,24 @@ final class Commits {
     return true;
   }
 
+  /**
+   * A piece that has changed nothing commits too. That shows that its tables had no other writer,
+   * and that the rows which it has read are saved.
+   */
   private CompletableFuture<Outcome> commit(PieceRun run) {
     Arrival arrival = run.arrival();
     if (loan.partner().sealOf(arrival).restsOnBatch()
         && !writes.values().stream().allMatch(each -> each.join() instanceof Outcome.Committed)) {
       throw AgainException.overtaken();
     }
-    CommitId id = arrival.job().startCommit(arrival.id());
+    Reply.Ran unsaved = run.writes() ? null : run.answers();
+    // Its proxy takes any commit under the piece's own id for a success.
+    CommitId own = arrival.id();
+    CommitId id =
+        arrival
+            .job()
+            .startCommit(
+                unsaved == null ? own : new CommitId(own.position(), services.ids().next()));
     if (id == null) {
       throw AgainException.overtaken();
     }
@@ -79,14 +90,17 @@ final class Commits {
         table.requireCurrent();
       }
     }
-    CompletableFuture<Outcome> outcome = Head.appendAll(shares, sender(run, id, true));
-    writes.put(arrival, outcome);
-    var _ = outcome.thenAccept(ended -> arrival.reply().complete(replyTo(ended)));
+    CompletableFuture<Outcome> outcome = Head.appendAll(shares, sender(run, id));
+    if (unsaved == null) {
+      writes.put(arrival, outcome);
+    }
+    var _ =
+        outcome.thenAccept(ended ->
+            arrival.reply().complete(unsaved == null ? replyTo(ended) : replyTo(ended, unsaved)));
     return outcome;
   }
 
-  private Function<List<Part>, CompletableFuture<Outcome>> sender(
-      PieceRun run, CommitId id, boolean withParts) {
+  private Function<List<Part>, CompletableFuture<Outcome>> sender(PieceRun run, CommitId id) {
     Partnership.Seal theirs = loan.partner().sealOf(run.arrival());
     List<LockTrace> traces = new ArrayList<>(theirs.traces());
     run.tables().forEach(table -> traces.add(table.trace()));
@@ -96,7 +110,7 @@ final class Commits {
     conditions.addAll(theirs.conditions());
     return own -> {
       List<Part> parts = new ArrayList<>(own);
-      parts.addAll(withParts ? theirs.parts() : List.of());
+      parts.addAll(theirs.parts());
       return services
           .catalog()
           .commit(new Commit(id, parts, conditions), traces, Services.catalogDeadline());
@@ -114,39 +128,14 @@ final class Commits {
     };
   }
 
-  /**
-   * For a piece that failed or changed nothing. Its answers are true once the commits before it
-   * have applied, and an empty one has shown that its tables had no other writer.
-   */
-  private CompletableFuture<Outcome> confirm(PieceRun run) {
-    List<CompletableFuture<Boolean>> before = new ArrayList<>();
-    for (PieceTable table : run.tables()) {
-      before.add(table.writer().head().allCommit());
-      table.requireCurrent();
-    }
-    if (loan.partner().exists()) {
-      writes
-          .values()
-          .forEach(each -> before.add(each.thenApply(Outcome.Committed.class::isInstance)));
-    }
-    Arrival arrival = run.arrival();
-    // Under the piece's own id, its proxy could take this for the piece's commit.
-    CommitId id = new CommitId(arrival.id().position(), services.ids().next());
-    CompletableFuture<Outcome> outcome = sender(run, id, false).apply(List.of());
-    Reply.Ran answers = run.answers();
-    var _ =
-        before.stream()
-            .reduce(
-                outcome.thenApply(Outcome.Committed.class::isInstance),
-                (one, other) -> one.thenCombine(other, Boolean::logicalAnd))
-            .thenAccept(stands ->
-                arrival.reply().complete(stands ? answers : new Reply.Again(Reply.Why.OVERTAKEN)));
-    return outcome;
+  private static Reply replyTo(Outcome outcome, Reply.Ran unsaved) {
+    return outcome instanceof Outcome.Committed ? unsaved : new Reply.Again(Reply.Why.OVERTAKEN);
   }
 
   /** A partner has no chain to rest on, so the next batch waits until it has heard the outcomes. */
   void giveBack() {
     loan.tables().forEach(BorrowedTable::giveBack);
+    loan.dismissLenders();
     CompletableFuture<Void> ended =
         CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
     if (loan.partner().exists()) {

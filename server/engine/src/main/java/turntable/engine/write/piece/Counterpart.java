@@ -49,9 +49,14 @@ final class Counterpart {
     told.add(new Told(key, row == null ? null : Values.encode(Arrays.asList(row.values()))));
   }
 
-  Partnership.Key ask(int position, long tableId, int constraint, List<Object> values) {
+  static List<Object> valuesOf(Partnership.Key key) {
+    return List.copyOf(Values.decode(key.values()));
+  }
+
+  Partnership.Key ask(int position, long tableId, int constraint, List<Object> values, long keyId) {
     asked.add(
-        new Partnership.Key(position, tableId, constraint, Values.encode(new ArrayList<>(values))));
+        new Partnership.Key(
+            position, tableId, constraint, Values.encode(new ArrayList<>(values)), keyId));
     return asked.getLast();
   }
 
@@ -60,7 +65,7 @@ final class Counterpart {
    * repeated.
    */
   @Nullable Row find(int position, long tableId, RowKey key) {
-    Partnership.Key wanted = ask(position, tableId, key.constraint(), key.values());
+    Partnership.Key wanted = ask(position, tableId, key.constraint(), key.values(), 0);
     for (Told each : theirs.influence().told()) {
       if (each.row() != null && each.key().isSameAs(wanted)) {
         // The id and the stamp of a new row differ from run to run, and only its writer needs them.

@@ -81,6 +81,7 @@ final class GuestBatch {
     if (over || (turn.draws() && runs.isEmpty())) {
       throw AgainException.overtaken();
     }
+    batch.loan().borrowFrom(turn.lenders());
     if (turn.drawn()) {
       batch.loan().noteDraw();
     }
@@ -164,9 +165,8 @@ final class GuestBatch {
     try {
       settleDraws(end.commits());
       takeIn(end.commits())
-          .forEach(
-              (writer, version) ->
-                  newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
+          .forEach((writer, version) ->
+              newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
       if (!end.inDoubt()) {
         position = end.commits().isEmpty() ? 0 : end.commits().getLast().position();
       }

@@ -6,11 +6,13 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -29,6 +31,13 @@ final class Lane {
   /** Others wait for a batch's locks while it runs, which this keeps to some milliseconds. */
   private static final int MAX_BATCH = 256;
 
+  /**
+   * While no more than this are about, a piece does not wait long here. It runs statement by
+   * statement, and so holds its earlier locks as in PostgreSQL. In a crowd it would hold up all the
+   * others, who would then do the same.
+   */
+  private static final int FEW = 4;
+
   /** A batch waits for its partner, so pieces that need different tables there do not share one. */
   record Key(long tableHere, long tableAtPartner) {}
 
@@ -40,6 +49,9 @@ final class Lane {
 
   /** The locks that waits have got since the last batch began. */
   private final Deque<Loan> granted = new ArrayDeque<>(0);
+
+  /** When the last few sessions sent their latest pieces. */
+  private final SequencedMap<Integer, Long> lastSeen = new LinkedHashMap<>();
 
   private long arrivals;
   private boolean running;
@@ -59,6 +71,10 @@ final class Lane {
       }
       piece.number = arrivals++;
       queue.add(piece);
+      lastSeen.putLast(piece.job().terms().session(), System.nanoTime());
+      if (lastSeen.size() > FEW + 1) {
+        lastSeen.pollFirstEntry();
+      }
     }
     wake();
     return true;
@@ -67,6 +83,12 @@ final class Lane {
   /** Whether its last batch had to fetch rows, one piece after the other. */
   boolean waitsForStorage() {
     return waitsForStorage;
+  }
+
+  /** Whether many wait, with these others in a lock's queue, or many have come since then. */
+  synchronized boolean isCrowded(int others, long sinceNanos) {
+    return others + waits.values().stream().mapToInt(SharedWait::size).sum() > FEW
+        || (lastSeen.size() > FEW && lastSeen.firstEntry().getValue() - sinceNanos > 0);
   }
 
   private void wake() {
@@ -109,8 +131,9 @@ final class Lane {
         waits.values().forEach(wait -> barred.add(wait.awaited()));
       }
       try {
-        // A batch has one owner, and would have to wait for the locks of any other.
-        loans.stream().skip(1).forEach(Loan::abandon);
+        for (int i = 1; i < loans.size(); i++) {
+          loans.getFirst().merge(loans.get(i));
+        }
         if (partner == null
             && loans.isEmpty()
             && !waitsForStorage
@@ -155,7 +178,7 @@ final class Lane {
     }
     SharedWait wait = waits.get(path);
     if (wait == null || !wait.join(piece)) {
-      SharedWait fresh = new SharedWait(context, path, piece);
+      SharedWait fresh = new SharedWait(context, this, path, piece);
       waits.put(path, fresh);
       Thread.startVirtualThread(() -> keep(fresh));
     }

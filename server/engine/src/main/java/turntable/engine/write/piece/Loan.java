@@ -1,7 +1,9 @@
 package turntable.engine.write.piece;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,6 +47,8 @@ final class Loan {
   /** Those that an earlier piece waits for. A later one must not get them if they come free. */
   private final Set<Need> barred = new HashSet<>(0);
 
+  private final List<Loan> merged = new ArrayList<>(0);
+  private List<Long> lenders = List.of();
   private Reach reach = Reach.ALL;
 
   Loan(PieceContext context, @Nullable Address partner) {
@@ -73,6 +77,27 @@ final class Loan {
 
   boolean hasDrawn() {
     return reach == Reach.NEW_KEYS;
+  }
+
+  /**
+   * Its batch may also use the locks that another has waited for, until {@link #dismissLenders}.
+   */
+  void merge(Loan other) {
+    merged.add(other);
+    awaited.addAll(other.awaited);
+    borrowFrom(merged.stream().map(Loan::id).toList());
+  }
+
+  void borrowFrom(List<Long> owners) {
+    lenders = owners;
+  }
+
+  List<Long> lenders() {
+    return lenders;
+  }
+
+  void dismissLenders() {
+    merged.forEach(Loan::abandon);
   }
 
   Set<Need> awaited() {
@@ -108,6 +133,7 @@ final class Loan {
   Holder holderIn(TableWriter writer) {
     Holder holder = owner.holderIn(writer);
     holder.borrow();
+    holder.borrowFrom(lenders);
     return holder;
   }
 

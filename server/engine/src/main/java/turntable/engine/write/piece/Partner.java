@@ -75,7 +75,7 @@ final class Partner {
   }
 
   /** Returns whether the partner has run the batch again. */
-  boolean takeTurn(List<PieceRun> runs, boolean draws, boolean drawn) {
+  boolean takeTurn(List<PieceRun> runs, boolean draws, Loan loan) {
     List<Partnership.Entry> entries = new ArrayList<>(runs.size());
     for (PieceRun run : runs) {
       Request request = run.arrival().request();
@@ -86,7 +86,7 @@ final class Partner {
     Partnership.Accounts answer =
         call(
             Partnership.RUN,
-            new Partnership.Turn(batch, entries, draws, drawn),
+            new Partnership.Turn(batch, entries, draws, loan.hasDrawn(), loan.lenders()),
             TimeLimits.SILENCE);
     if (answer.refusal() != null) {
       throw new AgainException(answer.refusal());

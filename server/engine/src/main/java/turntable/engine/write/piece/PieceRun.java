@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -25,7 +23,6 @@ import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.Flow;
-import turntable.engineapi.KeyReport;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Account;
@@ -33,7 +30,6 @@ import turntable.engineapi.Partnership.Output;
 import turntable.engineapi.Partnership.Stop;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
-import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.vector.Batch;
@@ -56,9 +52,6 @@ final class PieceRun implements Speculation {
   /** A statement by key takes a handful of steps. Longer work would hold up the whole lane. */
   private static final int MAX_WORK_PER_STEP = 256;
 
-  /** A key that a step gave to a row, and whose parent has yet to be found. */
-  private record Child(Piece.KeyCheck check, List<Object> key) {}
-
   private final Services services;
   private final Arrival arrival;
   private final List<Piece.Step> steps;
@@ -66,7 +59,7 @@ final class PieceRun implements Speculation {
   private final Counterpart other;
   private final RunTables tables;
   private final List<Row> written = new ArrayList<>();
-  private final List<Child> unchecked = new ArrayList<>(0);
+  private final Children children;
   private final List<Output> outputs = new ArrayList<>();
   private final PassedRows passed = new PassedRows();
   private final CallState call = new CallState();
@@ -84,6 +77,7 @@ final class PieceRun implements Speculation {
   private boolean metGuess;
 
   private List<EntryChange.Draw> guesses = List.of();
+  private Piece.@Nullable Orphan orphan;
   private @Nullable Stop ownStop;
   private @Nullable Throwable refusal;
 
@@ -95,6 +89,7 @@ final class PieceRun implements Speculation {
     this.serials = serials;
     this.other = new Counterpart(theirs);
     this.tables = new RunTables(arrival, loan);
+    this.children = new Children(arrival, tables, other);
     this.firstStamp = services.ids().range(steps.size());
     run();
   }
@@ -130,6 +125,9 @@ final class PieceRun implements Speculation {
   /** An error counts only if the other writer could do its part of that step. */
   private @Nullable Stop stop() {
     Stop theirs = other.stopAt(position);
+    if (theirs != null && theirs.orphan() != null && ownStop != null && ownStop.orphan() != null) {
+      return new Stop(position, null, Reply.Why.WOULD_WAIT, null);
+    }
     return theirs != null && (ownStop == null || ownStop.failure() != null) ? theirs : ownStop;
   }
 
@@ -230,13 +228,20 @@ final class PieceRun implements Speculation {
     for (Output output : all) {
       values.addAll(output.drawn());
       answer = output.answer() != null ? output.answer() : answer;
-      if (steps.get(output.step()).answers() && 2 * output.step() < position) {
+      // An error of its foreign keys takes the place of a statement's answer.
+      if (steps.get(output.step()).answers() && 2 * output.step() + 1 < position) {
         answers.add(requireNonNull(answer));
       }
     }
     boolean inCall =
         failure() != null && position / 2 < steps.size() && steps.get(position / 2).flow() != null;
-    return new Reply.Ran(answers, failure(), values, inCall ? call.halt() : null);
+    Stop stop = stop();
+    return new Reply.Ran(
+        answers,
+        failure(),
+        values,
+        inCall ? call.halt() : null,
+        stop == null ? null : stop.orphan());
   }
 
   private void run() {
@@ -253,10 +258,10 @@ final class PieceRun implements Speculation {
         position++;
       }
     } catch (RunTables.BlockedException _) {
-      ownStop = new Stop(position, null, null);
+      ownStop = new Stop(position, null, null, null);
     } catch (SqlException error) {
       if (tellsOfRows(error) && !call.handlesErrorsOf(position / 2) && !mayHaveDrawnAhead()) {
-        ownStop = new Stop(position, Reply.Failed.of(error), null);
+        ownStop = new Stop(position, Reply.Failed.of(error), null, orphan);
       } else {
         refuse(error.state() == SqlState.QUERY_CANCELED ? error : refusal());
       }
@@ -265,7 +270,7 @@ final class PieceRun implements Speculation {
     } catch (RuntimeException | StackOverflowError failure) {
       refuse(failure);
     }
-    if (stop() != null) {
+    if (stop() != null || arrival.piece().undone()) {
       tables().forEach(PieceTable::rollBack);
     }
   }
@@ -293,7 +298,8 @@ final class PieceRun implements Speculation {
         new Stop(
             position,
             null,
-            reason instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT);
+            reason instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT,
+            null);
   }
 
   /** Does this writer's part of the present position. */
@@ -301,7 +307,11 @@ final class PieceRun implements Speculation {
     int index = position / 2;
     if (index == steps.size() || position % 2 == 1) {
       if (index == steps.size() || steps.get(index).last()) {
-        findParents(index == steps.size());
+        orphan = children.findParents(position, index == steps.size() && !arrival.piece().undone());
+        if (orphan != null) {
+          call.stay();
+          throw new SqlException(SqlState.FOREIGN_KEY_VIOLATION, "a parent is missing");
+        }
         passed.clear();
         call.throwIfExited();
       }
@@ -318,16 +328,14 @@ final class PieceRun implements Speculation {
   private void standBy(int index) {
     for (Partnership.Key key : other.askedAt(position)) {
       PieceTable table = toRead(key.tableId());
-      other.tell(key, table.find(table.writer().layout().key(key.constraint(), valuesOf(key))));
+      other.tell(
+          key,
+          table.find(table.writer().layout().key(key.constraint(), Counterpart.valuesOf(key))));
     }
     Piece.Passing passing = steps.get(index).passing();
     if (passing != null) {
       passed.add(passing, other.passedBy(index));
     }
-  }
-
-  private static List<Object> valuesOf(Partnership.Key key) {
-    return List.copyOf(Values.decode(key.values()));
   }
 
   private void runStep(int index) {
@@ -386,7 +394,12 @@ final class PieceRun implements Speculation {
       Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
     Flow flow = steps.get(position / 2).flow();
     if (flow != null) {
-      call.leave(flow, count, Batches.rows(Batches.stream(rows)), execution.session());
+      try {
+        call.leave(flow, count, Batches.rows(Batches.stream(rows)), execution.session());
+      } catch (SqlException error) {
+        // PostgreSQL checks the statement's foreign keys before it assigns its results.
+        throw children.hasUnchecked() ? refusal() : error;
+      }
       if (flow.use() != Flow.Use.ANSWER) {
         return null;
       }
@@ -435,9 +448,7 @@ final class PieceRun implements Speculation {
     }
     write.effect().locks().forEach((key, mode) -> tables.lock(position, table, key, mode));
     table.add(write.effect(), write.operation(), step.call().shape());
-    for (int i = 0; i < write.keys().size(); i++) {
-      noteChildren(step.checks().get(i), write.keys().get(i));
-    }
+    children.note(table.writer().tableId(), step.checks(), write);
     return write;
   }
 
@@ -445,37 +456,6 @@ final class PieceRun implements Speculation {
     Row row = table.find(key);
     metGuess |= row != null && !drawn.isEmpty() && key.values().stream().anyMatch(serials::isGuess);
     return row;
-  }
-
-  private void noteChildren(Piece.KeyCheck check, KeyReport report) {
-    for (@Nullable Object[] key : Values.decodeRows(report.keys())) {
-      if (check.watch().referenced()) {
-        // The children of a key that has gone cannot be found by a key.
-        throw refusal();
-      }
-      if (!Arrays.asList(key).contains(null)) {
-        unchecked.add(new Child(check, List.copyOf(Arrays.asList(key))));
-      }
-    }
-  }
-
-  private void findParents(boolean deferredToo) {
-    for (Iterator<Child> each = unchecked.iterator(); each.hasNext(); ) {
-      Child child = each.next();
-      Piece.KeyCheck check = child.check();
-      if (deferredToo || !check.deferred()) {
-        each.remove();
-        if (arrival.has(check.parentId())) {
-          tables.lockParent(position, check.parentId(), check.constraint(), child.key());
-        } else {
-          var _ = other.ask(position, check.parentId(), check.constraint(), child.key());
-        }
-      }
-    }
-    other
-        .askedAt(position)
-        .forEach(
-            key -> tables.lockParent(position, key.tableId(), key.constraint(), valuesOf(key)));
   }
 
   private PieceTable toRead(long tableId) {

@@ -34,6 +34,8 @@ final class PieceTable {
   /** By key, the id of each row that it has locked as a parent. */
   private final Map<RowKey, Long> parents = new HashMap<>(0);
 
+  private final List<RowKey> missingParents = new ArrayList<>(0);
+
   private final List<Change> changes = new ArrayList<>();
   private long rowDelta;
   private String operation = StagedPart.LOCK;
@@ -113,11 +115,17 @@ final class PieceTable {
     return !changes.isEmpty();
   }
 
-  /** After an error, only what it has seen counts. */
+  /**
+   * Only what it has seen counts then. A parent must stay missing until the outcome, or it could
+   * commit before the links whose rows the piece has shown.
+   */
   void rollBack() {
     changes.clear();
     written.clear();
+    rowDelta = 0;
+    operation = StagedPart.LOCK;
     locks.clear();
+    missingParents.forEach(key -> locks.put(key, LockMode.GLANCE));
   }
 
   /** Shows its rows to the later pieces of its batch. */
@@ -153,6 +161,10 @@ final class PieceTable {
     if (!written.containsKey(key)) {
       parents.put(key, row.id());
     }
+  }
+
+  void noteMissing(RowKey parent) {
+    missingParents.add(parent);
   }
 
   private boolean hasParent(RowKey key, @Nullable Row row) {

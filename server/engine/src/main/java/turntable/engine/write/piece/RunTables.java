@@ -58,15 +58,17 @@ final class RunTables {
     }
   }
 
-  /** The ordinary path has the words for a parent that is missing. */
-  void lockParent(int position, long tableId, int constraint, List<Object> values) {
+  /** False if there is none. */
+  boolean lockParent(int position, long tableId, int constraint, List<Object> values) {
     PieceTable parents = get(tableId);
     lock(position, parents, null, LockMode.ROW_SHARE);
     Layout layout = parents.writer().layout();
     RowKey key = layout.key(constraint, values);
     Row unlocked = parents.findParent(key);
+    unlocked = unlocked != null ? unlocked : parents.find(key);
     if (unlocked == null) {
-      throw new AgainException(Reply.Why.WOULD_WAIT);
+      parents.noteMissing(key);
+      return false;
     }
     RowKey primary = layout.primaryKey(unlocked);
     lock(position, parents, primary, LockMode.FOR_KEY_SHARE);
@@ -75,5 +77,6 @@ final class RunTables {
       throw new AgainException(Reply.Why.WOULD_WAIT);
     }
     parents.noteParent(key, parent);
+    return true;
   }
 }

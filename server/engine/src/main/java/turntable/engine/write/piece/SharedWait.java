@@ -33,13 +33,6 @@ final class SharedWait {
   private static final Duration LONGEST_BRIEF = Duration.ofMillis(500);
 
   /**
-   * While no more than this wait, a piece does not wait long here. It runs statement by statement,
-   * and so holds its earlier locks as in PostgreSQL. A crowd that did so would take seconds to
-   * clear.
-   */
-  private static final int FEW = 4;
-
-  /**
    * Pieces that have waited so long go back to their first places in the queues. Until then they go
    * to the end, where others can join them.
    */
@@ -48,6 +41,7 @@ final class SharedWait {
   private static final int WAITS_WITHOUT_KEEPING = 2;
 
   private final PieceContext context;
+  private final Lane lane;
   private final List<Need> path;
   private final Arrival first;
   private final boolean senior;
@@ -70,8 +64,9 @@ final class SharedWait {
 
   private volatile Waiting.Cause cause = () -> new Waiting.Blockers(List.of(), List.of());
 
-  SharedWait(PieceContext context, List<Need> path, Arrival first) {
+  SharedWait(PieceContext context, Lane lane, List<Need> path, Arrival first) {
     this.context = context;
+    this.lane = lane;
     this.path = path;
     this.first = first;
     this.awaited = path.getFirst();
@@ -220,7 +215,7 @@ final class SharedWait {
       return;
     }
     try {
-      if (!piece.hasLostItsTurn() && !isCrowded()) {
+      if (!piece.hasLostItsTurn() && !isCrowded(began)) {
         disband();
       } else if (timed) {
         if (awaited instanceof Need.Here need) {
@@ -252,15 +247,17 @@ final class SharedWait {
   }
 
   /** A busy row's own queue is short if the crowd is still waiting for the rows before it. */
-  private boolean isCrowded() {
+  private boolean isCrowded(long sinceNanos) {
     if (context.waits().isCongested(awaited.tableId())) {
       return true;
     }
     int others =
         awaited instanceof Need.Here need ? need.writer().locks().queueLength(need.key()) - 1 : 0;
-    synchronized (this) {
-      return members.size() + others > FEW;
-    }
+    return lane.isCrowded(others, sinceNanos);
+  }
+
+  synchronized int size() {
+    return members.size();
   }
 
   /** False if the piece has been dismissed meanwhile, and so may be running. */

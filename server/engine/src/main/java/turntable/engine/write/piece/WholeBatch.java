@@ -87,7 +87,7 @@ final class WholeBatch {
     } finally {
       none.end();
     }
-    partner.takeTurn(runs, false, false);
+    partner.takeTurn(runs, false, batch.loan());
   }
 
   private void runTimed(BatchRuns on) {
@@ -127,7 +127,7 @@ final class WholeBatch {
             .forEach(run -> run.arrival().sendBack(Reply.Why.STEP_BY_STEP));
         turns = 0;
       } else if (changed != null || partner.hasOthersThan(runs)) {
-        partner.takeTurn(runs, false, batch.loan().hasDrawn());
+        partner.takeTurn(runs, false, batch.loan());
         turns++;
       } else if (!sendBackRefused()) {
         return;
@@ -175,7 +175,7 @@ final class WholeBatch {
     BooleanSupplier guessedRight = batch.serials().drawGuessed(batch.premisesOfDraws(runs));
     BooleanSupplier heard = Foretelling.start(services.transport(), runs);
     BatchRuns.encode(runs);
-    boolean partnerRight = !partnerDraws || !partner.takeTurn(runs, true, true);
+    boolean partnerRight = !partnerDraws || !partner.takeTurn(runs, true, batch.loan());
     boolean ownRight = guessedRight.getAsBoolean();
     if (heard.getAsBoolean() && ownRight && partnerRight && batch.serials().reserve()) {
       return true;

@@ -51,13 +51,12 @@ public final class Courier {
 
   private CompletableFuture<Method.Nothing> takeIn(Piece.Foretold told) {
     told.answers()
-        .forEach(
-            (request, answers) -> {
-              AtomicReference<Reply.@Nullable Ran> place = foretold.get(request);
-              if (place != null) {
-                place.set(answers);
-              }
-            });
+        .forEach((request, answers) -> {
+          AtomicReference<Reply.@Nullable Ran> place = foretold.get(request);
+          if (place != null) {
+            place.set(answers);
+          }
+        });
     return CompletableFuture.completedFuture(Method.NOTHING);
   }
 
@@ -99,6 +98,11 @@ public final class Courier {
     int nodes = new HashSet<>(writers.values()).size();
     long lead = nodes == 1 ? written[0] : leaders.among(written);
     return nodes > 2 ? null : new Delivery(links, warmUp, foretold, writers, lead, targets, point);
+  }
+
+  /** Whether every engine can answer a piece that is rolled back, or lacks a parent. */
+  public boolean carriesUndone() {
+    return links.catalog().version() >= Piece.UNDONE_SINCE;
   }
 
   public boolean isWorthTrying(long shape) {

@@ -118,13 +118,12 @@ public final class Delivery {
     return Arrays.equals(
             tableIds, targets.stream().mapToLong(target -> target.head().id()).toArray())
         && targets.stream()
-            .allMatch(
-                target -> {
-                  Item table = entries.byId(target.head().id());
-                  return table != null
-                      && target.head().definedAt() <= table.entry().definedAt()
-                      && table.entry().definedAt() <= target.position();
-                });
+            .allMatch(target -> {
+              Item table = entries.byId(target.head().id());
+              return table != null
+                  && target.head().definedAt() <= table.entry().definedAt()
+                  && table.entry().definedAt() <= target.position();
+            });
   }
 
   private long position() {
@@ -150,7 +149,11 @@ public final class Delivery {
 
   /** {@code entries} must have the tables' definitions as of any confirmed read point. */
   public Receipt send(
-      List<Piece.Step> steps, Premises premises, Entries entries, Cancellation cancellation) {
+      List<Piece.Step> steps,
+      boolean undone,
+      Premises premises,
+      Entries entries,
+      Cancellation cancellation) {
     List<Piece.Table> tables = new ArrayList<>(targets.size());
     Address partner = null;
     for (Request.Target target : targets) {
@@ -168,7 +171,7 @@ public final class Delivery {
       Request.RunPiece request =
           new Request.RunPiece(
               new CommitId(Math.max(position(), links.positions().fresh()), id),
-              new Piece(premises.conditions(), tables, steps, partner),
+              new Piece(premises.conditions(), tables, steps, partner, undone),
               lostItsTurn);
       Reply reply = exchange(request, cancellation, budget);
       if (reply instanceof Reply.Again(Reply.Why why)) {
@@ -219,7 +222,8 @@ public final class Delivery {
         id,
         id,
         links.self(),
-        new Request.RunPiece(work.id(), new Piece(work.piece().premises(), tables, steps, null)),
+        new Request.RunPiece(
+            work.id(), new Piece(work.piece().premises(), tables, steps, null, false)),
         Terms.NONE);
   }
 
@@ -228,6 +232,7 @@ public final class Delivery {
         steps.stream().filter(Piece.Step::answers).map(_ -> Piece.Answer.USUAL).toList(),
         null,
         List.of(),
+        null,
         null);
   }
 

@@ -251,7 +251,13 @@ public final class Workload implements AutoCloseable {
     try (Session session = connect(settings.proxies().getFirst())) {
       session.execute("CREATE SCHEMA " + schema);
       for (String statement :
-          Stream.of(Mutex.SET_UP, Families.SET_UP, Turns.SET_UP, Wallets.SET_UP, Writes.SET_UP, parcels.setUp())
+          Stream.of(
+                  Mutex.SET_UP,
+                  Families.SET_UP,
+                  Turns.SET_UP,
+                  Wallets.SET_UP,
+                  Writes.SET_UP,
+                  parcels.setUp())
               .flatMap(List::stream)
               .toList()) {
         session.execute(statement);
