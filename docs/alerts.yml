@@ -32,6 +32,25 @@ groups:
         for: 1m
         annotations:
           summary: Flushes are behind, and writes will be refused. Check the blob nodes and the controller.
+      - alert: TurntableBackupBehind
+        expr: turntable_backup_lag_seconds > 10
+        for: 30s
+        annotations:
+          summary: The continuous backup is over 10 s behind. Run turntable backup --status.
+      - alert: TurntableBackupFailing
+        expr: turntable_backup_failing == 1
+        for: 5m
+        annotations:
+          summary: The continuous backup keeps failing. Run turntable backup --status.
+      - alert: TurntableBackupUnattended
+        expr: absent(turntable_backup_lag_seconds) and on () count(last_over_time(turntable_backup_lag_seconds[1d])) > 0
+        for: 1m
+        annotations:
+          summary: No controller ships the continuous backup. Start one, unless you stopped the backup.
+      - alert: TurntableBackupGap
+        expr: time() - turntable_backup_last_gap_time_seconds < 3600
+        annotations:
+          summary: Some recent times cannot be restored. turntable backup --status lists them.
       - alert: TurntableConnectionsRunningOut
         expr: turntable_sessions / turntable_session_limit > 0.9
         for: 1m

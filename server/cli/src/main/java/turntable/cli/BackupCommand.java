@@ -1,5 +1,9 @@
 package turntable.cli;
 
+import picocli.CommandLine.ArgGroup;
+import turntable.cli.backup.Continuity;
+import turntable.cli.cluster.S3Service;
+import turntable.cli.cluster.BackupPlaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,28 +22,83 @@ import turntable.cli.cluster.LocalCluster;
 
 @Command(
     name = "backup",
-    description = "Copy the running cluster, as of one moment, to a new directory.")
+    description = "Copy the running cluster, as of one moment, to a new directory, or keep a backup current.")
 final class BackupCommand implements Callable<Integer> {
   @Mixin private DirectoryOption where = new DirectoryOption();
 
-  @Parameters(paramLabel = "BACKUP", description = "A new or empty directory.")
-  private Path target = Path.of("");
+  @Parameters(
+      paramLabel = "BACKUP",
+      arity = "0..1",
+      description = "A new or empty directory. With --continuous it may be s3://BUCKET/PREFIX.")
+  private @Nullable String target;
+
+  @ArgGroup private Mode mode = new Mode();
+
+  private static final class Mode {
+    @Option(
+        names = "--since",
+        paramLabel = "EARLIER",
+        description =
+            "Copy only what this earlier backup lacks, and share its other files by hard links.")
+    private @Nullable Path since;
+
+    @Option(
+        names = "--continuous",
+        description = "Return once BACKUP can be restored. The cluster then keeps it current.")
+    private boolean continuous;
+
+    @Option(names = "--status", description = "Show how far the continuous backup has come.")
+    private boolean status;
+
+    @Option(names = "--stop", description = "Stop the continuous backup. Its files stay.")
+    private boolean stop;
+  }
 
   @Option(
-      names = "--since",
-      paramLabel = "EARLIER",
-      description =
-          "Copy only what this earlier backup lacks, and share its other files by hard links.")
-  private @Nullable Path since;
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "How far back a continuous backup goes, such as 90m, 12h or 7d, the default.")
+  private @Nullable String retention;
+
+  @Option(names = "--json", description = "With --status, print JSON.")
+  private boolean json;
+
+  @Mixin private S3Service s3 = new S3Service();
 
   @Override
   public Integer call() throws IOException {
+    if ((target == null) != (mode.status || mode.stop)) {
+      throw new IllegalArgumentException("give either BACKUP, --status or --stop");
+    }
+    if (json && !mode.status) {
+      throw new IllegalArgumentException("--json needs --status");
+    }
+    if (!mode.continuous
+        && (retention != null || s3.isUnused() || (target != null && BackupPlaces.isInS3(target)))) {
+      throw new IllegalArgumentException("--retention and a backup in S3 need --continuous");
+    }
+    if (target != null && !mode.continuous) {
+      return copyOnce(Path.of(target));
+    }
+    Continuity continuity = new Continuity(where.directory(), where.cluster());
+    if (target != null) {
+      continuity.start(target, s3, retention);
+    } else if (mode.stop) {
+      continuity.stop();
+    } else {
+      return continuity.show(json) ? 0 : 1;
+    }
+    return 0;
+  }
+
+  private int copyOnce(Path directory) throws IOException {
+    Path since = mode.since;
     LocalCluster cluster = where.cluster();
     Backup earlier = since == null ? null : new Backup(since);
     String summary =
         cluster.withCatalog((transport, catalog) -> {
           try (BlobStore store = where.directory().openStore(transport, catalog)) {
-            BackupWriter writer = new BackupWriter(catalog, store, target, earlier);
+            BackupWriter writer = new BackupWriter(catalog, store, directory, earlier);
             return summaryOf(writer.write(cluster.description()), writer.shared());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -50,6 +109,7 @@ final class BackupCommand implements Callable<Integer> {
   }
 
   private String summaryOf(BackupInfo info, int shared) {
+    Path since = mode.since;
     return String.format(
             Locale.ROOT,
             "Backed up %,d tables and %,d files at position %d to %s.",

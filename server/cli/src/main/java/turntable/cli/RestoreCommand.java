@@ -1,5 +1,11 @@
 package turntable.cli;
 
+import turntable.cli.backup.Restorable;
+import turntable.cli.backup.PointInTime;
+import turntable.cli.cluster.BackupPlaces;
+import turntable.control.backup.Archive;
+import org.jspecify.annotations.Nullable;
+import turntable.controlapi.ContinuousBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,8 +32,15 @@ final class RestoreCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "BACKUP",
       showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
-      description = "The backup's directory.")
-  private Path source = Path.of("");
+      description = "The backup's directory, or s3://BUCKET/PREFIX.")
+  private String source = "";
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description =
+          "Of a continuous backup, take the commits before this time, and not all. It is in UTC unless it names a zone.")
+  private @Nullable String at;
 
   @Option(
       names = "--port",
@@ -39,16 +52,35 @@ final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = where.directory();
-    Backup backup = new Backup(source);
+    BackupPlaces places = new BackupPlaces(directory);
+    ContinuousBackup.Place place = places.named(source, size.s3Service());
+    try (Archive archive = new Archive(places.openToRead(place, System.getenv()))) {
+      if (archive.exists()) {
+        return restore(new PointInTime(archive, at), directory);
+      }
+    }
+    if (place.endpoint() != null) {
+      throw new IllegalArgumentException("there is no backup in " + source);
+    }
+    Backup backup = new Backup(Path.of(source));
+    if (at != null) {
+      throw new IllegalArgumentException(
+          "--at needs a continuous backup, and %s has only %s; leave --at out"
+              .formatted(source, backup.info().takenAt()));
+    }
+    return restore(backup, directory);
+  }
+
+  private int restore(Restorable backup, ClusterDirectory directory) throws IOException {
     if (directory.exists()) {
       ClusterDescription cluster = directory.description();
       List<NodeDescription> here = where.cluster().nodes();
       backup.restore(directory, cluster, here);
-      if (cluster.s3() != null && !here.contains(Backup.uploader(cluster))) {
+      if (cluster.s3() != null && !here.contains(Restorable.uploader(cluster))) {
         System.out.printf(
             "Restored this machine's part, without the tables' files. Before you start any node,"
                 + " run restore on %s too, which uploads them to S3.%n",
-            Backup.uploader(cluster).machine());
+            Restorable.uploader(cluster).machine());
         return 0;
       }
     } else {

@@ -53,6 +53,10 @@ public final class ControlProtocol {
   public static final Method<Logged, Nothing> REMEMBER =
       Method.of("control.remember", Logged.class, Nothing.class);
 
+  /** From cluster version 7. */
+  public static final Method<Nothing, ContinuousBackup.Progress> BACKUP =
+      Method.of("control.backup", Nothing.class, ContinuousBackup.Progress.class);
+
   /** Has a proxy send its OBSERVE now, and answers once that has been taken. */
   public static final Method<Nothing, Nothing> REPORT =
       Method.of("proxy.report", Nothing.class, Nothing.class);

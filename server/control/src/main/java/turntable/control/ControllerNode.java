@@ -1,5 +1,7 @@
 package turntable.control;
 
+import turntable.control.backup.BackupDuty;
+import turntable.control.backup.BackupKeeper;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,7 @@ public final class ControllerNode implements AutoCloseable {
   private final RollCall rollCall;
   private final Reused<Needs> recentNeeds;
   private final StorageChores storage;
+  private final BackupDuty backup;
   private final Subscriptions subscriptions;
 
   private final List<Thread> chores = new ArrayList<>();
@@ -69,7 +72,9 @@ public final class ControllerNode implements AutoCloseable {
       BlobStore store,
       Member self,
       String firstDatabase,
-      Subscriptions.Cluster proxies) {
+      Subscriptions.Cluster proxies,
+ BackupDuty backup) {
+    this.backup = backup;
 
     this.catalog = catalog;
     this.self = self;
@@ -132,7 +137,9 @@ public final class ControllerNode implements AutoCloseable {
         new Subscriptions(
             transport, entries, records, proxies, new OtherControllers(transport, catalog, self));
     repeat(Duration.ofMillis(250), "subscriptions", () -> subscriptions.tend(isActive()));
-    storage = new StorageChores(transport, catalog, store);
+    repeat(BackupKeeper.PAUSE, "continuous backup", () -> backup.tend(isActive()));
+
+    storage = new StorageChores(transport, catalog, store, backup);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
     // Any other store looks after its own copies.
     if (store instanceof ReplicatedStore) {
@@ -216,6 +223,7 @@ public final class ControllerNode implements AutoCloseable {
           CompletableFuture.runAsync(shapes::save, Thread::startVirtualThread),
           TimeLimits.SILENCE.toNanos());
     }
+    backup.leave();
   }
 
   @Override

@@ -2,6 +2,7 @@ package turntable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import turntable.control.backup.BackupDuty;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +47,7 @@ class StandbyControllerTest {
                 "first",
                 (_, _) -> {
                   throw new AssertionError("it has no subscription");
-                })) {
+                }, BackupDuty.NONE)) {
       assertThat(worked.await(300, TimeUnit.MILLISECONDS)).isFalse();
       catalog.leave("controller-1");
       assertThat(worked.await(30, TimeUnit.SECONDS)).isTrue();

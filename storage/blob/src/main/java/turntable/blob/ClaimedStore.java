@@ -106,9 +106,8 @@ public final class ClaimedStore implements BlobStore {
 
   private boolean isOwn(String mark, Sighting now) {
     Sighting seen = CODEC.fromBytes(HexFormat.of().parseHex(mark.substring(MARKS.length())));
-    return switch (seen.fateIn(now)) {
-      case KEPT -> seen.isOfSameTermAs(now) || inLog.test(seen);
-      case GIVEN_UP -> true;
+    return switch (seen.fateIn(now, inLog)) {
+      case KEPT, GIVEN_UP -> true;
       case MISSING, FOREIGN -> false;
     };
   }

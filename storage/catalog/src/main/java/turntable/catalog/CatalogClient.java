@@ -1,5 +1,6 @@
 package turntable.catalog;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -337,25 +338,45 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
    * the leader changes.
    */
   public CatalogImage export(Deadline deadline) {
-    long minPosition = Transport.await(readPoint(new long[0], deadline)).position();
     List<StateChunk> chunks = new ArrayList<>();
-    while (!deadline.passed()) {
+    export(
+        deadline,
+        chunk -> {
+          if (chunk instanceof StateChunk.Header) {
+            chunks.clear();
+          }
+          chunks.add(chunk);
+        });
+    return new CatalogImage(chunks);
+  }
+
+  /** The same, chunk by chunk. Each header starts the copy again. */
+  public void export(Deadline deadline, Consumer<StateChunk> reader) {
+    long minPosition = Transport.await(readPoint(new long[0], deadline)).position();
+    long position = 0;
+    for (int index = 0; !deadline.passed(); ) {
       Request next =
-          chunks.isEmpty()
-              ? new Request.Export(minPosition)
-              : new Request.ExportedChunk(
-                  ((StateChunk.Header) chunks.getFirst()).position(), chunks.size());
+          index == 0 ? new Request.Export(minPosition) : new Request.ExportedChunk(position, index);
       Reply.Exported reply = (Reply.Exported) Transport.await(link.ask(next, deadline));
       if (reply.chunk() == null) {
-        chunks.clear();
-      } else {
-        chunks.add(reply.chunk());
-        if (chunks.size() == reply.chunks()) {
-          return new CatalogImage(chunks);
-        }
+        index = 0;
+        continue;
+      }
+      if (reply.chunk() instanceof StateChunk.Header header) {
+        position = header.position();
+      }
+      reader.accept(reply.chunk());
+      if (++index == reply.chunks()) {
+        return;
       }
     }
     throw new RpcException(RpcException.Reason.TIMED_OUT, "could not copy the catalog in time");
+  }
+
+  /** The log's first commands between two positions, which members keep for a continuous backup. */
+  public CompletableFuture<Reply.Batches> batches(long after, long through, Deadline deadline) {
+    return link.ask(new Request.ReadBatches(after, through), deadline)
+        .thenApply(Reply.Batches.class::cast);
   }
 
   public EditionWatch edition() {

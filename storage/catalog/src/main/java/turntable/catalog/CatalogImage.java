@@ -1,5 +1,6 @@
 package turntable.catalog;
 
+import java.util.Optional;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -31,7 +32,7 @@ public final class CatalogImage {
 
   private final CatalogState state;
 
-  CatalogImage(List<StateChunk> chunks) {
+  public CatalogImage(List<StateChunk> chunks) {
     state = new CatalogState(Limits.DEFAULT, chunks);
   }
 
@@ -64,8 +65,22 @@ public final class CatalogImage {
   public List<TableLog> tables() {
     return state.allTables().tables().keySet().stream()
         .sorted()
-        .map(id -> state.tableLog(id, 0).orElseThrow())
+        .map(id -> table(id).orElseThrow())
         .toList();
+  }
+
+  public Optional<TableLog> table(long id) {
+    return state.tableLog(id, 0);
+  }
+
+  /** The tables in one chunk of the state at a position, without their definitions. */
+  public static List<TableLog> tablesIn(StateChunk chunk, long position) {
+    return chunk instanceof StateChunk.TableRun run ? run.logsAt(position) : List.of();
+  }
+
+  /** Applies the log's next command. */
+  public Command.Result replay(Command command, long timeMillis) {
+    return state.apply(command, timeMillis);
   }
 
   /** Gives up the versions that were replaced before this position, as clean-up would. */

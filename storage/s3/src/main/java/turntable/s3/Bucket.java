@@ -1,5 +1,7 @@
 package turntable.s3;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param prefix folders within the bucket, if any
  */
 public record Bucket(String endpoint, String region, String bucket, @Nullable String prefix) {
+  private static final Pattern LOCATION = Pattern.compile("s3://([^/]+)(?:/(.*?))??/?");
+
   public Bucket {
     requireService(endpoint, region);
     // Directory buckets do not list in order, which clean-up relies on.
@@ -22,6 +26,14 @@ public record Bucket(String endpoint, String region, String bucket, @Nullable St
       throw new IllegalArgumentException(
           "the S3 prefix must be folder names of letters, digits, dots, hyphens and underscores, with slashes between");
     }
+  }
+
+  public static Bucket at(String location, String endpoint, String region) {
+    Matcher parts = LOCATION.matcher(location);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("a place in S3 is written s3://BUCKET/PREFIX");
+    }
+    return new Bucket(endpoint, region, parts.group(1), parts.group(2));
   }
 
   static void requireService(String endpoint, String region) {

@@ -322,6 +322,11 @@ public final class S3Store implements BlobStore {
   }
 
   @Override
+  public String toString() {
+    return bucket.toString();
+  }
+
+  @Override
   public void close() {
     connection.close();
   }

@@ -68,7 +68,7 @@ public final class EmbeddedCluster implements Server {
     return shared;
   }
 
-  static <T> T unchecked(Callable<T> action) {
+  public static <T> T unchecked(Callable<T> action) {
     try {
       return action.call();
     } catch (Exception e) {

@@ -1,5 +1,8 @@
 package turntable.cli.backup;
 
+import turntable.control.backup.SideBySide;
+import turntable.control.backup.LocalFolder;
+import turntable.catalog.protocol.AppliedBatch;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -33,7 +36,7 @@ import turntable.proxy.session.DatabaseUsers;
 import turntable.proxy.session.TemporarySchema;
 
 /** A finished backup, every byte of which has been checked. */
-public final class Backup {
+public final class Backup extends Restorable {
   private static final Pattern LINE =
       Pattern.compile("([0-9a-f]{64})  (?!.*\\.\\.)([a-z0-9][a-z0-9._/-]*)");
 
@@ -96,7 +99,7 @@ public final class Backup {
   }
 
   private static void verify(BackupFiles files, Map<String, String> checksums) {
-    BackupFiles.sideBySide(
+    SideBySide.forEach(
         checksums.entrySet(),
         each -> {
           if (!Files.isRegularFile(files.root().resolve(each.getKey()))) {
@@ -112,6 +115,7 @@ public final class Backup {
     return new IllegalArgumentException("the backup in " + root + " is damaged: " + how);
   }
 
+  @Override
   public BackupInfo info() {
     return info;
   }
@@ -134,107 +138,26 @@ public final class Backup {
     return checksum;
   }
 
-  /**
-   * Gives the catalog members and blob nodes among {@code nodes} the disks of a new cluster that
-   * goes on from this backup. Each disk gets its name only when it is whole. With S3, the
-   * controller's machine uploads the files.
-   */
-  public void restore(
-      ClusterDirectory directory, ClusterDescription cluster, List<NodeDescription> nodes)
-      throws IOException {
-    if (!BackupFiles.isVacant(directory.dataRoot())) {
-      throw new IllegalArgumentException(
-          directory.dataRoot() + " is not empty; a backup is restored only into a new cluster");
-    }
-    Map<String, Path> blobDisks = new HashMap<>();
-    Map<String, Path> catalogDisks = new HashMap<>();
-    for (NodeDescription node : nodes) {
-      Path draft = directory.dataRoot().resolve(node.name() + ".unfinished");
-      if (node.memberRole() == Member.Role.BLOB) {
-        blobDisks.put(node.name(), draft);
-      } else if (node.memberRole() == Member.Role.CATALOG) {
-        catalogDisks.put(node.name(), draft);
-      }
-    }
-    CatalogImage catalog;
+  @Override
+  CatalogImage catalog() throws IOException {
     try (InputStream in =
         new BufferedInputStream(Files.newInputStream(files.root().resolve(BackupFiles.CATALOG)))) {
-      catalog = CatalogImage.read(in);
-    }
-    catalog.forgetPast();
-    // The new cluster may have no proxies of those names to say that the sessions have ended.
-    catalog.dropRecords(DatabaseUsers.PREFIX);
-    for (NodeDescription heir : cluster.withRole(Member.Role.PROXY).stream().limit(1).toList()) {
-      catalog.entries().stream()
-          .filter(Entry::isTemporarySchema)
-          .forEach(schema ->
-              catalog.redefine(
-                  schema.name(), TemporarySchema.claimedBy(heir.name(), Item.of(schema))));
-    }
-    if (cluster.s3() == null) {
-      Seeding blobs =
-          new Seeding(
-              cluster.withRole(Member.Role.BLOB).stream().map(node -> node.member(0)).toList(),
-              blobDisks);
-      copyObjects(blobs::put);
-      blobs.placeIn(catalog);
-    } else if (nodes.contains(uploader(cluster))) {
-      try (BlobStore store = new S3Access(directory, cluster.s3()).open()) {
-        copyObjects(store::put);
-      }
-    }
-    Origins origins = new Origins(directory);
-    Origin origin = origins.choose(cluster, nodes, "backup " + checksums.get(BackupFiles.CATALOG));
-    for (Path disk : catalogDisks.values()) {
-      catalog.found(disk, cluster.catalogAddresses(), origin);
-    }
-    for (Path disk : blobDisks.values()) {
-      SightingFiles.writeSeen(disk, new Sighting(origin, 0, 0, 0, 0));
-    }
-    origins.note(origin);
-
-    for (Map<String, Path> disks : List.of(blobDisks, catalogDisks)) {
-      for (Map.Entry<String, Path> disk : disks.entrySet()) {
-        BackupFiles.publish(disk.getValue(), directory.dataDirectory(cluster.node(disk.getKey())));
-      }
+      return CatalogImage.read(in);
     }
   }
 
-  /** With S3, the node whose machine uploads the files. Not every machine has the key. */
-  public static NodeDescription uploader(ClusterDescription cluster) {
-    return cluster.withRole(Member.Role.CONTROLLER).getFirst();
+  @Override
+  String identity() {
+    return "backup " + checksums.get(BackupFiles.CATALOG);
   }
 
-  private interface Destination {
-    void put(String name, byte[] contents) throws IOException;
-  }
-
-  private void copyObjects(Destination destination) throws IOException {
-    BackupFiles.sideBySide(
+  @Override
+  void copyObjects(Destination destination) {
+    SideBySide.forEach(
         objects,
         name ->
             destination.put(
                 name.substring(BackupFiles.OBJECTS.length()),
                 Files.readAllBytes(files.root().resolve(name))));
-  }
-
-  /**
-   * Makes a whole new cluster on this machine. Roles keep their passwords, so {@code password} is
-   * the one that the administrator had.
-   */
-  public void restoreAsNew(ClusterDirectory directory, ClusterDescription layout, String password)
-      throws IOException {
-    ClusterDescription cluster =
-        new ClusterDescription(
-            layout.format(),
-            info.database(),
-            info.administrator(),
-            layout.endpointHost(),
-            layout.endpointPort(),
-            layout.consolePort(),
-            layout.icebergPort(),
-            layout.s3(),
-            layout.nodes());
-    directory.create(cluster, password, () -> restore(directory, cluster, cluster.nodes()));
   }
 }

@@ -3,6 +3,8 @@ package turntable.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import turntable.control.backup.LocalFolder;
+import turntable.control.backup.SideBySide;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,15 +37,8 @@ record BackupFiles(Path root) {
   static final String OBJECTS = "objects/";
   static final String SUMS = "SHA256SUMS";
 
-  /** Enough to overlap syncs and round trips. Each holds one object in memory. */
-  private static final int FILES_AT_ONCE = 8;
-
   interface Contents {
     void writeTo(OutputStream out) throws IOException;
-  }
-
-  interface Task<T> {
-    void run(T item) throws IOException;
   }
 
   /** Returns the checksum once the file is on the disk. */
@@ -86,21 +81,10 @@ record BackupFiles(Path root) {
           }
         });
     try (Stream<Path> all = Files.walk(root)) {
-      sideBySide(all.filter(Files::isDirectory).toList(), BackupFiles::sync);
+      SideBySide.forEach(all.filter(Files::isDirectory).toList(), LocalFolder::sync);
     }
-    publish(root.resolve(draft), root.resolve(SUMS));
-    sync(Objects.requireNonNullElse(root.toAbsolutePath().getParent(), root));
-  }
-
-  static void publish(Path draft, Path target) throws IOException {
-    Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
-    sync(requireNonNull(target.toAbsolutePath().getParent()));
-  }
-
-  private static void sync(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    LocalFolder.publish(root.resolve(draft), root.resolve(SUMS));
+    LocalFolder.sync(Objects.requireNonNullElse(root.toAbsolutePath().getParent(), root));
   }
 
   static boolean isVacant(Path directory) throws IOException {
@@ -110,22 +94,6 @@ record BackupFiles(Path root) {
     try (Stream<Path> files = Files.list(directory)) {
       return files.findAny().isEmpty();
     }
-  }
-
-  static <T> void sideBySide(Collection<T> items, Task<T> task) {
-    items.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                FILES_AT_ONCE,
-                item -> {
-                  try {
-                    task.run(item);
-                    return item;
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                }))
-        .forEach(_ -> {});
   }
 
   private static MessageDigest sha256() {

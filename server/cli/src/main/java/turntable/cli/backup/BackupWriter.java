@@ -2,6 +2,7 @@ package turntable.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import turntable.control.backup.SideBySide;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,14 +94,14 @@ public final class BackupWriter {
       throws IOException {
     List<TableLog> tables = image.tables();
     Map<String, String> checksums = new ConcurrentSkipListMap<>();
-    BackupFiles.Task<String> copy = name -> checksums.put(BackupFiles.OBJECTS + name, copy(name));
+    SideBySide.Task<String> copy = name -> checksums.put(BackupFiles.OBJECTS + name, copy(name));
     // The controller replaces these without waiting for clean-up, so they go first.
-    BackupFiles.sideBySide(ControllerNode.savedObjects(store), copy);
+    SideBySide.forEach(ControllerNode.savedObjects(store), copy);
     TableFiles needed = new TableFiles(store);
     Queue<String> names = new ConcurrentLinkedQueue<>();
-    BackupFiles.sideBySide(tables, table -> names.addAll(needed.of(table)));
-    BackupFiles.sideBySide(names, this::share);
-    BackupFiles.sideBySide(names, copy);
+    SideBySide.forEach(tables, table -> names.addAll(needed.of(table)));
+    SideBySide.forEach(names, this::share);
+    SideBySide.forEach(names, copy);
 
     BackupInfo info =
         new BackupInfo(

@@ -109,6 +109,10 @@ public final class LocalSize {
     return spark;
   }
 
+  public S3Service s3Service() {
+    return s3.service();
+  }
+
   /** Null unless the options ask for S3. */
   public @Nullable Bucket bucket() {
     return s3.bucket();

@@ -2,6 +2,9 @@ package turntable.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import turntable.control.backup.BackupKeeper;
+import turntable.control.backup.Shipper;
+import turntable.controlapi.ControlProtocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -253,6 +256,12 @@ public final class Node implements AutoCloseable {
                     : new S3Access(directory, cluster.s3()).openToCleanUp(catalog));
         ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
         String password = Subscription.password(directory.read(ClusterDirectory.SECRET));
+        BackupKeeper backup =
+            own(new BackupKeeper(
+                new Shipper.Cluster(catalog, store, cluster.database(), cluster.administrator()),
+                new BackupPlaces(directory)::open));
+        transport.serveBlocking(ControlProtocol.BACKUP, _ -> backup.progress());
+        monitor.add(page -> Metrics.ofBackup(page, backup.progress()));
         duties =
             new Duties.OfController(
                 own(
@@ -264,7 +273,7 @@ public final class Node implements AutoCloseable {
                         cluster.database(),
                         (role, database) ->
                             access.connect(
-                                role, password, database, ConsoleAccess.FOR_SUBSCRIPTIONS))));
+                                role, password, database, ConsoleAccess.FOR_SUBSCRIPTIONS), backup)));
         if (cluster.icebergPort() != null) {
           IcebergNode.Settings iceberg =
               new IcebergNode.Settings(

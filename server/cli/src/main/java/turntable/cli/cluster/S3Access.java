@@ -18,11 +18,7 @@ import turntable.s3.S3Store;
 
 /** The files with which a cluster's directory reaches its bucket. */
 public record S3Access(ClusterDirectory directory, Bucket bucket) {
-  static final String ID_VARIABLE = "TURNTABLE_S3_KEY_ID";
-  static final String SECRET_VARIABLE = "TURNTABLE_S3_SECRET";
-  private static final String TOKEN_VARIABLE = "TURNTABLE_S3_SESSION_TOKEN";
-
-  private static final String KEY = "s3-key";
+  static final String KEY = "s3-key";
 
   /**
    * Clean-up deletes every file that its own catalog does not know, so no two clusters may share a
@@ -43,26 +39,7 @@ public record S3Access(ClusterDirectory directory, Bucket bucket) {
 
   /** Stores the key that the variables give, if they give one and it works. */
   public void takeKey(Map<String, String> environment) throws IOException {
-    String id = environment.getOrDefault(ID_VARIABLE, "").strip();
-    String secret = environment.getOrDefault(SECRET_VARIABLE, "").strip();
-    String token = environment.getOrDefault(TOKEN_VARIABLE, "").strip();
-    if (id.isEmpty() && secret.isEmpty() && token.isEmpty() && directory.has(KEY)) {
-      return;
-    }
-    if (id.isEmpty() || secret.isEmpty()) {
-      throw new IllegalArgumentException(
-          "set " + ID_VARIABLE + " and " + SECRET_VARIABLE + " to a key for " + bucket);
-    }
-    String text = id + "\n" + secret + "\n" + (token.isEmpty() ? "" : token + "\n");
-    if (directory.has(KEY) && directory.read(KEY).equals(text)) {
-      return;
-    }
-    try (S3Store store = new S3Store(folder(), parse(text))) {
-      store.probe();
-    } catch (BlobException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
-    }
-    directory.write(KEY, text);
+    key().take(environment, folder());
   }
 
   void copyTo(ClusterDirectory other) throws IOException {
@@ -77,7 +54,7 @@ public record S3Access(ClusterDirectory directory, Bucket bucket) {
 
   /** The store reads the key's file again when S3 refuses it, so a new key needs no restart. */
   public BlobStore open() throws IOException {
-    return new S3Store(folder(), this::storedKey).warmingUp();
+    return new S3Store(folder(), key()::stored).warmingUp();
   }
 
   /** For the controller, which is the only node that deletes. */
@@ -111,23 +88,8 @@ public record S3Access(ClusterDirectory directory, Bucket bucket) {
     directory.write(HOME, directory.root().toRealPath().toString());
   }
 
-  private S3Store.Key storedKey() {
-    try {
-      return parse(required(KEY));
-    } catch (IOException | IllegalArgumentException e) {
-      throw new BlobException(
-          BlobException.Reason.DENIED, "could not read the S3 key: " + e.getMessage());
-    }
-  }
-
-  private S3Store.Key parse(String text) {
-    List<String> lines = text.strip().lines().map(String::strip).toList();
-    if (lines.size() < 2 || lines.size() > 3 || lines.contains("")) {
-      throw new IllegalArgumentException(
-          directory.root().resolve(KEY)
-              + " must have a line each for the key's id, its secret, and any session token");
-    }
-    return new S3Store.Key(lines.get(0), lines.get(1), lines.size() == 3 ? lines.get(2) : null);
+  private S3KeyFile key() {
+    return new S3KeyFile(directory, KEY);
   }
 
   private String required(String name) throws IOException {

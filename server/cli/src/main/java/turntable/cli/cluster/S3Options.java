@@ -2,6 +2,7 @@ package turntable.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import picocli.CommandLine.Mixin;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,6 @@ import turntable.s3.Bucket;
 
 /** Chooses S3 for a new cluster's files. */
 final class S3Options {
-  private static final Pattern LOCATION = Pattern.compile("s3://([^/]+)(?:/(.*?))??/?");
 
   /**
    * Saves running blob nodes; no gain in speed was measured. Off, since it needs a bucket and a
@@ -21,30 +21,26 @@ final class S3Options {
       paramLabel = "s3://BUCKET/PREFIX",
       description =
           "Keep a new cluster's files here, and start no blob nodes. The key comes from "
-              + S3Access.ID_VARIABLE
+              + S3KeyFile.ID_VARIABLE
               + " and "
-              + S3Access.SECRET_VARIABLE
+              + S3KeyFile.SECRET_VARIABLE
               + ".")
   private @Nullable String location;
 
-  @Option(
-      names = "--s3-endpoint",
-      paramLabel = "URL",
-      description = "Such as https://s3.eu-west-1.amazonaws.com.")
-  private @Nullable String endpoint;
+  @Mixin private S3Service service = new S3Service();
 
-  @Option(names = "--s3-region", paramLabel = "REGION", description = "The bucket's region.")
-  private String region = "us-east-1";
+  S3Service service() {
+ return service;
+}
 
   @Nullable Bucket bucket() {
-    if (location == null && endpoint == null) {
+    if (location == null && !service.isUnused()) {
       return null;
     }
-    Matcher parts = LOCATION.matcher(requireNonNullElse(location, ""));
-    if (endpoint == null || !parts.matches()) {
+    if (location == null || service.endpoint() == null) {
       throw new IllegalArgumentException(
           "S3 needs both --s3 s3://BUCKET/PREFIX and --s3-endpoint URL");
     }
-    return new Bucket(endpoint, region, parts.group(1), parts.group(2));
+    return Bucket.at(location, service.endpoint(), service.region());
   }
 }

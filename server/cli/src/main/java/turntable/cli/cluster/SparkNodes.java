@@ -108,8 +108,8 @@ public record SparkNodes(
           "SPARK_SCALA_VERSION=2.13",
           "JAVA_HOME=" + System.getProperty("java.home"),
           // Executors inherit the environment.
-          S3Access.ID_VARIABLE + "=",
-          S3Access.SECRET_VARIABLE + "=");
+          S3KeyFile.ID_VARIABLE + "=",
+          S3KeyFile.SECRET_VARIABLE + "=");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package turntable.cli.monitor;
 
+import turntable.controlapi.ContinuousBackup;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import turntable.sql.memory.MemoryAccount;
 
 /** What each part of a node reports. */
 public final class Metrics {
+  private static final double MILLIS_PER_SECOND = 1e3;
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double NANOS_PER_SECOND = 1e9;
   private static final Duration MAX_STATUS_WAIT = Duration.ofSeconds(1);
@@ -133,6 +135,27 @@ public final class Metrics {
         "Processor time on clients' statements and on drift checks.",
         "purpose",
         engine.costs().seconds());
+  }
+
+  /** Only the controller that ships a continuous backup reports on it. */
+  public static void ofBackup(Exposition page, ContinuousBackup.Progress progress) {
+    if (progress.orderedAt() == 0) {
+      return;
+    }
+    page.value(
+        "backup_lag_seconds",
+        "The age of the last time that the continuous backup can restore.",
+        progress.lagMillis() / MILLIS_PER_SECOND);
+    page.value(
+        "backup_failing", "1 if the last attempt failed.", progress.problem() == null ? 0 : 1);
+    ContinuousBackup.Reach reach = progress.reach();
+    if (reach != null) {
+      page.value("backup_position", "The log position that it can restore.", reach.position());
+      page.value(
+          "backup_last_gap_time_seconds",
+          "When the last stretch of time that it cannot restore ended, or 0.",
+          reach.gaps().isEmpty() ? 0 : reach.gaps().getLast().beforeMillis() / 1_000);
+    }
   }
 
   private static String label(Enum<?> value) {

@@ -131,6 +131,11 @@ public final class ShapeArchive {
     return name;
   }
 
+  public static boolean wasSavedBefore(String name, long position) {
+    return name.startsWith(PREFIX)
+        && name.compareTo(PREFIX + HexFormat.of().toHexDigits(position)) < 0;
+  }
+
   public static List<String> saved(BlobStore store) {
     return store.list(PREFIX, LIST_LIMIT).stream().filter(name -> name.startsWith(PREFIX)).toList();
   }

@@ -1,5 +1,6 @@
 package turntable.control.storage;
 
+import turntable.control.backup.BackupDuty;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -51,14 +52,14 @@ public final class StorageChores implements AutoCloseable {
   private List<String> nodesDown = List.of();
   private Instant lastSweep = Instant.EPOCH;
 
-  public StorageChores(Transport transport, Catalog catalog, BlobStore store) {
+  public StorageChores(Transport transport, Catalog catalog, BlobStore store, BackupDuty backup) {
     this.catalog = catalog;
     flusher =
         new TailFlusher(
             catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES, new WriterFlushes(transport, catalog));
     repair = new BlobRepair(transport, catalog);
     spares = new Spares(transport, catalog);
-    cleanUp = new TableCleanUp(catalog, store);
+    cleanUp = new TableCleanUp(catalog, store, backup::awaitCopies);
     backups = new BackupHold.Watch(catalog);
   }
 

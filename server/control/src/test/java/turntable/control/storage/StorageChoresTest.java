@@ -3,6 +3,7 @@ package turntable.control.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import turntable.control.backup.BackupDuty;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -26,7 +27,7 @@ class StorageChoresTest {
     assertThat(new Retention(5).save(catalog)).isTrue();
     assertThat(new Retention(120).save(catalog)).isTrue();
     try (Network network = Network.client(new byte[32]);
-        StorageChores chores = new StorageChores(network, catalog, store)) {
+        StorageChores chores = new StorageChores(network, catalog, store, BackupDuty.NONE)) {
       Instant start = Instant.parse("2030-01-01T00:00:00Z");
       // A table that is gone waits one retention to be noticed, one sweep to be sampled, and
       // another retention.
@@ -43,7 +44,7 @@ class StorageChoresTest {
   void aBackupHoldsCleanUpBackUntilItFallsSilent() {
     LocalCatalog catalog = new LocalCatalog();
     try (Network network = Network.client(new byte[32]);
-        StorageChores chores = new StorageChores(network, catalog, new MemoryStore())) {
+        StorageChores chores = new StorageChores(network, catalog, new MemoryStore(), BackupDuty.NONE)) {
       Instant start = Instant.parse("2030-01-01T00:00:00Z");
       chores.cleanUp(InstantSource.fixed(start));
       Instant due = start.plus(Duration.ofHours(2));

@@ -1,5 +1,7 @@
 package turntable.catalog.api;
 
+import java.util.function.Predicate;
+
 /**
  * How far a leader had committed when a node heard from it. Members with old disks cannot know what
  * they lack, but the node can tell.
@@ -41,6 +43,12 @@ public record Sighting(Origin origin, int term, long leader, long firstIndex, lo
       return Fate.FOREIGN;
     }
     return now.term > term && now.firstIndex > index ? Fate.KEPT : Fate.MISSING;
+  }
+
+  /** The same, for certain. {@code inLog} asks the leader whether its log has what was seen. */
+  public Fate fateIn(Sighting now, Predicate<Sighting> inLog) {
+    Fate fate = fateIn(now);
+    return fate == Fate.KEPT && !isOfSameTermAs(now) && !inLog.test(this) ? Fate.MISSING : fate;
   }
 
   public boolean isGivenUpIn(int laterTerm) {

@@ -76,6 +76,7 @@ public final class Relay {
           Request.FormerLog _,
           Request.Export _,
           Request.ExportedChunk _,
+          Request.ReadBatches _,
           Request.LargestTails _,
           Request.OldestOpen _,
           Request.OneWriter _,

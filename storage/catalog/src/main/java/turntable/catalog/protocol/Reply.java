@@ -67,6 +67,9 @@ public sealed interface Reply {
   /** {@code chunk} is null if the member does not hold the copy that was asked for. */
   record Exported(int chunks, @Nullable StateChunk chunk) implements Reply {}
 
+  /** If some of the commands are {@code forgotten}, there are no batches. */
+  record Batches(boolean forgotten, List<AppliedBatch> batches, long nowMillis) implements Reply {}
+
   record Tables(Tails tails) implements Reply {}
 
   record Announced(Announcements announcements) implements Reply {}

@@ -42,6 +42,9 @@ public sealed interface Request {
 
   record ExportedChunk(long position, int index) implements Request {}
 
+  /** Answered by Batches, with the first of those that lie between the two positions. */
+  record ReadBatches(long after, long through) implements Request {}
+
   record LargestTails(int limit) implements Request {}
 
   record OldestOpen() implements Request {}

@@ -1,5 +1,6 @@
 package turntable.catalog.raft;
 
+import turntable.catalog.protocol.AppliedBatch;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.model.log.LogEntry;
@@ -30,6 +31,7 @@ final class Applier implements StateMachine, InternalCommitAware {
   private final Snapshots snapshots;
   private final Supplier<RaftState> raft;
   private final LongConsumer rejoined;
+  private final RecentBatches recent = new RecentBatches();
   private volatile CatalogState state;
   private volatile Reigns reigns;
   private Absences absences;
@@ -63,6 +65,11 @@ final class Applier implements StateMachine, InternalCommitAware {
   /** For any thread. */
   CatalogState state() {
     return state;
+  }
+
+  /** For any thread. */
+  RecentBatches recent() {
+    return recent;
   }
 
   /** The newest term whose first entry has been applied. For any thread. */
@@ -145,6 +152,12 @@ final class Applier implements StateMachine, InternalCommitAware {
     for (Command command : commands) {
       results.add(state.apply(command, timeMillis));
     }
+    long position = state.position();
+    if (state.entry(AppliedBatch.WANTED_BY).isPresent()) {
+      recent.add(AppliedBatch.of(position - results.size(), timeMillis, batch, results));
+    } else {
+      recent.skipTo(position);
+    }
     return results;
   }
 
@@ -165,6 +178,7 @@ final class Applier implements StateMachine, InternalCommitAware {
     thread.runOrThrow(() -> {
       List<StateChunk> ours = chunks.stream().map(StateChunk.class::cast).toList();
       state = new CatalogState(limits, ours);
+      recent.skipTo(state.position());
       absences = absencesIn(ours);
       reigns = Reigns.in(ours, LibraryModel.termAt(raft.get().log(), index), index);
     });

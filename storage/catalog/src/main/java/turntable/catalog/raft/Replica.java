@@ -416,6 +416,10 @@ public final class Replica {
 
   /** Completes once a restart would replay little. The member works on meanwhile. */
   CompletableFuture<Method.Nothing> shortenReplay() {
+    if (!recent().isEmpty()) {
+      // The replay brings back the commands that a continuous backup has yet to fetch.
+      return CompletableFuture.completedFuture(Method.NOTHING);
+    }
     CompletableFuture<Method.Nothing> saved = new CompletableFuture<>();
     thread.post(() -> {
       var _ = snapshots.shortenReplay(state()).thenAccept(saved::complete);
@@ -438,6 +442,10 @@ public final class Replica {
 
   public boolean isStopped() {
     return thread.isStopped();
+  }
+
+  public RecentBatches recent() {
+    return applier.recent();
   }
 
   /** Holds only committed changes, but may be behind. */

@@ -121,6 +121,9 @@ public final class CatalogService {
       case Request.Export(long min) -> slowly(() -> from(min, state -> exports.begin(state, min)));
       case Request.ExportedChunk(long position, int index) ->
           slowly(() -> exports.chunk(position, index));
+      case Request.ReadBatches(long after, long through) ->
+          slowly(() ->
+              from(through, _ -> replica.recent().between(after, through, replica.clockMillis())));
       case Request.LargestTails(int limit) ->
           slowly(() -> asLeader(_ -> new Reply.Tables(replica.state().largestTails(limit))));
       case Request.ReadZoneRules(long min) -> completedFuture(from(min, CatalogService::zoneRules));

@@ -525,14 +525,7 @@ public final class CatalogState {
   public synchronized Optional<TableLog> tableLog(long tableId, long afterVersion) {
     return Optional.ofNullable(tables.get(tableId))
         .map(table ->
-            new TableLog(
-                table.head(),
-                position,
-                Objects.requireNonNull(entries.get(tableId)).definition(),
-                table.checkpointVersion(),
-                table.checkpoint(),
-                table.tailAfter(afterVersion),
-                table.tailBytes()));
+            table.logAt(position, Objects.requireNonNull(entries.get(tableId)).definition(), afterVersion));
   }
 
   public synchronized Announcements announcementsAfter(long after) {
@@ -563,17 +556,7 @@ public final class CatalogState {
     }
     return found
         .get()
-        .map(former -> {
-          TableState table = former.table();
-          return new TableLog(
-              table.head(),
-              former.until() - 1,
-              new byte[0],
-              table.checkpointVersion(),
-              table.checkpoint(),
-              table.tailAfter(0),
-              table.tailBytes());
-        });
+        .map(former -> former.table().logAt(former.until() - 1, new byte[0], 0));
   }
 
   public Tails largestTails(int limit) {

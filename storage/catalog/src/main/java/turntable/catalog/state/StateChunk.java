@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.TableLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,11 @@ public sealed interface StateChunk {
 
   record EntryRun(List<Entry> entries) implements StateChunk {}
 
-  record TableRun(List<TableState> tables) implements StateChunk {}
+  record TableRun(List<TableState> tables) implements StateChunk {
+    public List<TableLog> logsAt(long position) {
+      return tables.stream().map(table -> table.logAt(position, new byte[0], 0)).toList();
+    }
+  }
 
   record KeyRun(List<KeyWindow.Written> writes) implements StateChunk {}
 

@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.TableLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -129,6 +130,11 @@ record TableState(
     int index = Collections.binarySearch(tail, probe, Comparator.comparingLong(Version::position));
     int count = index < 0 ? -index - 1 : index + 1;
     return checkpointVersion + count;
+  }
+
+  TableLog logAt(long position, byte[] definition, long afterVersion) {
+    return new TableLog(
+        head, position, definition, checkpointVersion, checkpoint, tailAfter(afterVersion), tailBytes);
   }
 
   List<Version> tailAfter(long version) {

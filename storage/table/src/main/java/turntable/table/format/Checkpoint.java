@@ -19,7 +19,11 @@ public record Checkpoint(long version, long position, List<Run> runs, @Nullable 
   private static final Checkpoint FIRST = new Checkpoint(0, 0, List.of(), null);
 
   public static Checkpoint of(TableLog log) {
-    return log.checkpoint().length == 0 ? FIRST : STORED.unwrap(log.checkpoint());
+    return fromBytes(log.checkpoint());
+  }
+
+  public static Checkpoint fromBytes(byte[] stored) {
+    return stored.length == 0 ? FIRST : STORED.unwrap(stored);
   }
 
   public byte[] toBytes() {

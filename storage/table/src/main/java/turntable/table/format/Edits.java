@@ -95,11 +95,15 @@ public record Edits(List<Edit> steps) {
 
   public static List<Run> runsAddedBy(List<TableLog.Version> commits) {
     List<Run> runs = new ArrayList<>();
-    for (TableLog.Version commit : commits) {
-      for (Edit step : fromBytes(commit.change()).steps()) {
-        if (step instanceof Edit.Add add) {
-          runs.add(add.run());
-        }
+    commits.forEach(commit -> runs.addAll(fromBytes(commit.change()).addedRuns()));
+    return runs;
+  }
+
+  public List<Run> addedRuns() {
+    List<Run> runs = new ArrayList<>();
+    for (Edit step : steps) {
+      if (step instanceof Edit.Add add) {
+        runs.add(add.run());
       }
     }
     return runs;

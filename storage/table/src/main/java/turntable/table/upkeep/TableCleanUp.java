@@ -47,6 +47,7 @@ public final class TableCleanUp {
   private static final long CACHE_BYTES = 16 << 20;
 
   private final BlobStore blobs;
+  private final Runnable awaitBackup;
   private final TableHistory history;
   private final AbsentMembers absent;
   private final AbsentProxies proxies = new AbsentProxies();
@@ -58,6 +59,12 @@ public final class TableCleanUp {
   private Map<Long, Long> goneBy = Map.of();
 
   public TableCleanUp(Catalog catalog, BlobStore blobs) {
+    this(catalog, blobs, () -> {});
+  }
+
+  /** {@code awaitBackup} returns once a backup needs none of the files that are garbage by then. */
+  public TableCleanUp(Catalog catalog, BlobStore blobs, Runnable awaitBackup) {
+    this.awaitBackup = awaitBackup;
     this.blobs = blobs;
     absent = new AbsentMembers(catalog);
     history = new TableHistory(catalog, new FileStore(blobs, new SharedCache(CACHE_BYTES)));
@@ -149,6 +156,9 @@ public final class TableCleanUp {
 
     /** The members are asked, and the leases listed, after the files were found to be garbage. */
     void deleteGarbage() {
+      if (!garbage.isEmpty()) {
+        awaitBackup.run();
+      }
       long kept = absent.keptThrough();
       garbage.removeIf(file -> file.position() <= kept);
       Map<Long, List<FileName>> leases = Lease.inForce(blobs, horizon);

@@ -17,13 +17,13 @@ import turntable.system.Installed;
 import turntable.system.Shell;
 
 /** An S3 server on loopback, with one bucket. */
-final class SeaweedFs implements AutoCloseable {
-  static final S3Store.Key KEY = new S3Store.Key("test-key-id", "test-secret-" + UUID.randomUUID());
+public final class SeaweedFs implements AutoCloseable {
+  public static final S3Store.Key KEY = new S3Store.Key("test-key-id", "test-secret-" + UUID.randomUUID());
 
   private final int port = FreePorts.block();
   private final Process process;
 
-  SeaweedFs(Path directory) throws IOException, InterruptedException {
+  public SeaweedFs(Path directory) throws IOException, InterruptedException {
     Files.createDirectories(directory);
     Path identities =
         Files.writeString(
@@ -78,11 +78,11 @@ final class SeaweedFs implements AutoCloseable {
     }
   }
 
-  Bucket bucket() {
+  public Bucket bucket() {
     return new Bucket("http://127.0.0.1:" + port, "us-east-1", "tests", "a/b");
   }
 
-  void signal(String signal) {
+  public void signal(String signal) {
     Shell.run(Map.of(), List.of("sh", "-c", "kill -s " + signal + " " + process.pid())).checked();
   }
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static turntable.system.Monitoring.get;
 
+import turntable.cli.backup.Continuity;
+import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.S3Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -49,7 +52,7 @@ class PortsTest {
   }
 
   @Test
-  void everyNodeReportsItsHealthAndMetrics() throws Exception {
+  void everyNodeReportsItsHealthAndMetrics(@TempDir Path destination) throws Exception {
     try (EmbeddedCluster cluster = start()) {
       try (Connection connection = cluster.connect();
           Statement statement = connection.createStatement()) {
@@ -58,6 +61,8 @@ class PortsTest {
         assertThatThrownBy(() -> statement.execute("INSERT INTO confidential VALUES (1)"))
             .isInstanceOf(SQLException.class);
       }
+      new Continuity(cluster.directory(), new LocalCluster(cluster.directory()))
+          .start(destination.toString(), new S3Service(), null);
       StringBuilder all = new StringBuilder();
       for (NodeDescription node : cluster.description().nodes()) {
         awaitHealthy(node);
@@ -76,6 +81,7 @@ class PortsTest {
           .contains(
               "turntable_errors_total{sqlstate=\"23505\"} 1",
               "turntable_catalog_tables 1",
+              "turntable_backup_failing 0",
               "turntable_catalog_leader 1",
               "turntable_catalog_members{health=\"up\"} 1",
               "turntable_engine_statements_total 2",

@@ -1,0 +1,274 @@
+package turntable.control.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import com.github.luben.zstd.Zstd;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Origin;
+import turntable.catalog.api.Sighting;
+import turntable.catalog.protocol.AppliedBatch;
+import turntable.catalog.protocol.Request;
+import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.Command;
+import turntable.catalog.state.Limits;
+import turntable.control.backup.Archive.BaseName;
+import turntable.control.backup.Archive.Head;
+
+/** Backups that are laid out by hand. The command at position N makes a table, at N seconds. */
+class RecoveryTest {
+  private static final Sighting SEEN = new Sighting(new Origin(1, 1), 1, 1, 1, 1);
+
+  private final NavigableMap<String, byte[]> files = new ConcurrentSkipListMap<>();
+  private final Archive archive = new Archive(new MapFolder(files));
+
+  private record MapFolder(NavigableMap<String, byte[]> files) implements Folder {
+    @Override
+    public void put(String name, byte[] contents) {
+      files.put(name, contents);
+    }
+
+    @Override
+    public byte[] get(String name) {
+      byte[] contents = files.get(name);
+      if (contents == null) {
+        throw Archive.damage(name + " is missing");
+      }
+      return contents;
+    }
+
+    @Override
+    public boolean has(String name) {
+      return files.containsKey(name);
+    }
+
+    @Override
+    public Stream<String> list(String prefix, String after) {
+      return files.tailMap(after, false).keySet().stream().filter(name -> name.startsWith(prefix));
+    }
+
+    @Override
+    public void delete(String name) {
+      files.remove(name);
+    }
+  }
+
+  private static String run(int number) {
+    return Archive.digits(number) + "-" + Archive.digits(7);
+  }
+
+  private static Command command(long position) {
+    Entry.Name name = new Entry.Name(Entry.Space.RELATION, 0, "t" + position);
+    Entry table = new Entry(name, position, Entry.Kind.TABLE, 0, new byte[1]);
+    return new Command.Write(
+        new Commit(
+            new CommitId(position - 1, position),
+            List.of(),
+            List.of(new EntryChange.Create(table, Engine.A))));
+  }
+
+  private void base(int run, long position) {
+    CatalogState state = new CatalogState(Limits.DEFAULT);
+    for (long at = 1; at <= position; at++) {
+      state.apply(command(at), at * 1_000);
+    }
+    BaseName name = new BaseName(run(run), position, position * 1_000 + 1);
+    List<byte[]> chunks =
+        state.snapshot().stream().map(chunk -> Archive.pack(BaseCopy.CHUNK, chunk)).toList();
+    archive.write(name.ofPart(0), Archive.PART, new Archive.Part(chunks));
+    archive.write(
+        name.in(Archive.BASES),
+        Archive.BASE,
+        new Archive.Base("db", "admin", 1, 0, List.of(), List.of()));
+  }
+
+  /** A run with a segment for each two positions, which was last seen idle half a second later. */
+  private void ship(int run, int earlier, boolean continues, long from, long through) {
+    if (!continues) {
+      base(run, from);
+    }
+    for (long after = from; after < through; after += 2) {
+      List<AppliedBatch> batches = new ArrayList<>();
+      for (long at = after + 1; at <= after + 2; at++) {
+        byte[] encoded = Request.Commands.CODEC.toBytes(new Request.Commands(List.of(command(at))));
+        batches.add(new AppliedBatch(at - 1, 1, at * 1_000, encoded, new int[0]));
+      }
+      archive.write(
+          Archive.segment(run(run), after + 2),
+          Archive.SEGMENT,
+          new Archive.Segment(batches, (after + 2) * 1_000 + 1));
+    }
+    archive.write(
+        Archive.HEADS + run(run),
+        Archive.HEAD,
+        new Head(
+            earlier == 0 ? null : run(earlier),
+            continues,
+            0,
+            from,
+            from * 1_000 + 1,
+            through,
+            through * 1_000 + 500,
+            SEEN));
+  }
+
+  /** Positions 2 to 16 in two runs, of which the first went on after the hand-over; 20 to 24. */
+  private void handOverAndGap() {
+    archive.mark();
+    ship(1, 0, false, 2, 10);
+    base(1, 5);
+    ship(2, 1, true, 8, 16);
+    base(2, 13);
+    ship(3, 2, false, 20, 24);
+  }
+
+  private long positionAt(@Nullable Long millis) {
+    Recovery.Moment moment =
+        new Recovery(archive).at(millis == null ? null : Instant.ofEpochMilli(millis));
+    assertThat(moment.catalog().tables()).hasSize((int) moment.catalog().position());
+    return moment.catalog().position();
+  }
+
+  private void assertRefused(@Nullable Long millis, String why, long lastMillis) {
+    assertThatThrownBy(() -> positionAt(millis))
+        .hasMessageContaining(why)
+        .hasMessageEndingWith("the last time that it can give is " + Instant.ofEpochMilli(lastMillis));
+    assertThat(positionAt(lastMillis)).isEqualTo((lastMillis - 1) / 1_000);
+  }
+
+  @Test
+  void aTimeGivesExactlyTheCommandsBeforeIt() {
+    handOverAndGap();
+    for (long millis = 2_250; millis <= 24_500; millis += 250) {
+      if (millis <= 16_500 || millis > 20_000) {
+        assertThat(positionAt(millis)).isEqualTo((millis - 1) / 1_000);
+      } else {
+        assertRefused(millis, "has a gap", 16_500);
+      }
+    }
+    assertThat(positionAt(null)).isEqualTo(24);
+    assertRefused(24_501L, "ends before that time", 24_500);
+    assertThatThrownBy(() -> positionAt(2_000L)).hasMessageContaining("begins at");
+  }
+
+  @Test
+  void aDeposedControllerThatCameFurtherCounts() {
+    ship(1, 0, false, 2, 10);
+    ship(2, 1, true, 4, 6);
+    assertThat(positionAt(null)).isEqualTo(10);
+  }
+
+  @Test
+  void aLostEndIsNotTakenForTheLastCommit() {
+    handOverAndGap();
+    files.remove(Archive.segment(run(3), 24));
+    assertRefused(null, "lacks the commands after position 22", 22_001);
+    files.remove(Archive.HEADS + run(3));
+    assertRefused(null, "is damaged", 22_001);
+  }
+
+  @Test
+  void anEarlierBaseStandsInForADamagedOne() {
+    handOverAndGap();
+    files.keySet().removeIf(name -> name.startsWith(Archive.CATALOGS + run(2)));
+    assertThat(positionAt(15_500L)).isEqualTo(15);
+    files.keySet().removeIf(name -> name.startsWith(Archive.BASES + run(3)));
+    assertRefused(null, "is damaged", 16_500);
+  }
+
+  @Test
+  void expiryKeepsEveryTimeFromItsLimitOn() {
+    for (long limit = 2_500; limit < 26_000; limit += 1_000) {
+      files.clear();
+      handOverAndGap();
+      int before = files.size();
+      new Expiry(archive).keepFrom(limit);
+      assertThat(files.size() < before).isEqualTo(limit > 5_000);
+      for (long millis = limit; millis <= 24_500; millis += 1_000) {
+        if (millis <= 16_500 || millis > 20_000) {
+          assertThat(positionAt(millis)).isEqualTo(millis / 1_000);
+        }
+      }
+    }
+    assertThat(files.keySet()).allMatch(name -> name.equals("continuous") || name.contains(run(3)));
+  }
+
+  @Test
+  void damageGivesTheRightAnswerOrARefusal() {
+    Random random = new Random(1);
+    int refused = 0;
+    handOverAndGap();
+    Map<String, byte[]> sound = Map.copyOf(files);
+    for (int round = 0; round < Integer.getInteger("fuzz.rounds", 300); round++) {
+      files.clear();
+      files.putAll(sound);
+      String name = List.copyOf(files.keySet()).get(random.nextInt(files.size()));
+      switch (random.nextInt(3)) {
+        case 0 -> files.remove(name);
+        case 1 -> files.compute(name, (_, bytes) -> mutated(bytes, random));
+        default -> files.put(name, List.copyOf(files.values()).get(random.nextInt(files.size())));
+      }
+      Long millis = random.nextInt(4) == 0 ? null : random.nextLong(2_001, 24_500);
+      try {
+        assertThat(positionAt(millis)).isEqualTo(millis == null ? 24 : (millis - 1) / 1_000);
+      } catch (IllegalArgumentException e) {
+        refused++;
+        String last = e.getMessage().replaceAll(".* can give is ", "");
+        if (!last.equals(e.getMessage())) {
+          long given = Instant.parse(last).toEpochMilli();
+          assertThat(positionAt(given)).isEqualTo((given - 1) / 1_000);
+        }
+      }
+    }
+    assertThat(refused).isGreaterThan(50);
+  }
+
+  @Test
+  void nonsenseUnderARightChecksumIsAtWorstRefused() {
+    Random random = new Random(2);
+    int refused = 0;
+    handOverAndGap();
+    Map<String, byte[]> sound = Map.copyOf(files);
+    for (int round = 0; round < Integer.getInteger("fuzz.rounds", 600); round++) {
+      files.clear();
+      files.putAll(sound);
+      String name = List.copyOf(files.keySet()).get(random.nextInt(files.size()));
+      byte[] body = archive.get(name);
+      if (random.nextInt(8) == 0) {
+        archive.put(new String(mutated(name.getBytes(UTF_8), random), UTF_8), body);
+      } else if (body.length > 0) {
+        byte[] record = Zstd.decompress(body, (int) Zstd.getFrameContentSize(body));
+        archive.put(name, Zstd.compress(mutated(record, random)));
+      }
+      try {
+        new Recovery(archive).at(Instant.ofEpochMilli(random.nextLong(2_001, 16_500)));
+      } catch (IllegalArgumentException e) {
+        assertThat(e).hasMessageStartingWith("the backup in");
+        refused++;
+      }
+    }
+    assertThat(refused).isPositive();
+  }
+
+  private static byte[] mutated(byte[] bytes, Random random) {
+    byte[] copy = bytes.clone();
+    copy[random.nextInt(copy.length)] ^= (byte) random.nextInt(1, 256);
+    return random.nextInt(4) == 0 ? Arrays.copyOf(copy, random.nextInt(copy.length)) : copy;
+  }
+}
