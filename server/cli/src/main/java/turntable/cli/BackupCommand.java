@@ -1,15 +1,12 @@
 package turntable.cli;
 
-import picocli.CommandLine.ArgGroup;
-import turntable.cli.backup.Continuity;
-import turntable.cli.cluster.S3Service;
-import turntable.cli.cluster.BackupPlaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,11 +15,15 @@ import turntable.blob.BlobStore;
 import turntable.cli.backup.Backup;
 import turntable.cli.backup.BackupInfo;
 import turntable.cli.backup.BackupWriter;
+import turntable.cli.backup.Continuity;
+import turntable.cli.cluster.BackupPlaces;
 import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.S3Service;
 
 @Command(
     name = "backup",
-    description = "Copy the running cluster, as of one moment, to a new directory, or keep a backup current.")
+    description =
+        "Copy the running cluster, as of one moment, to a new directory, or keep a backup current.")
 final class BackupCommand implements Callable<Integer> {
   @Mixin private DirectoryOption where = new DirectoryOption();
 
@@ -74,7 +75,9 @@ final class BackupCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--json needs --status");
     }
     if (!mode.continuous
-        && (retention != null || s3.isUnused() || (target != null && BackupPlaces.isInS3(target)))) {
+        && (retention != null
+            || s3.isUnused()
+            || (target != null && BackupPlaces.isInS3(target)))) {
       throw new IllegalArgumentException("--retention and a backup in S3 need --continuous");
     }
     if (target != null && !mode.continuous) {

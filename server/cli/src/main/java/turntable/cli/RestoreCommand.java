@@ -1,25 +1,25 @@
 package turntable.cli;
 
-import turntable.cli.backup.Restorable;
-import turntable.cli.backup.PointInTime;
-import turntable.cli.cluster.BackupPlaces;
-import turntable.control.backup.Archive;
-import org.jspecify.annotations.Nullable;
-import turntable.controlapi.ContinuousBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import turntable.cli.backup.Backup;
+import turntable.cli.backup.PointInTime;
+import turntable.cli.backup.Restorable;
+import turntable.cli.cluster.BackupPlaces;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalSize;
 import turntable.cli.cluster.NodeDescription;
+import turntable.control.backup.Archive;
+import turntable.controlapi.ContinuousBackup;
 
 @Command(
     name = "restore",
@@ -95,9 +95,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
     System.out.printf(
         Locale.ROOT,
-        "Restored %,d tables as of %s. Start them with: turntable up --dir %s%n",
+        "Restored %,d tables as of %s, at position %d. Start them with: turntable up --dir %s%n",
         backup.info().tables(),
         backup.info().takenAt(),
+        backup.info().position(),
         directory.root());
     return 0;
   }

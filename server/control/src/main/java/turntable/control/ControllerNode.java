@@ -1,7 +1,5 @@
 package turntable.control;
 
-import turntable.control.backup.BackupDuty;
-import turntable.control.backup.BackupKeeper;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +14,8 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
+import turntable.control.backup.BackupDuty;
+import turntable.control.backup.BackupKeeper;
 import turntable.control.entries.EntryCache;
 import turntable.control.migration.Migrator;
 import turntable.control.migration.Pruning;
@@ -73,7 +73,7 @@ public final class ControllerNode implements AutoCloseable {
       Member self,
       String firstDatabase,
       Subscriptions.Cluster proxies,
- BackupDuty backup) {
+      BackupDuty backup) {
     this.backup = backup;
 
     this.catalog = catalog;

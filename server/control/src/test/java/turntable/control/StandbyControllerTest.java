@@ -2,7 +2,6 @@ package turntable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import turntable.control.backup.BackupDuty;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +10,7 @@ import turntable.blob.MemoryStore;
 import turntable.catalog.LocalCatalog;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Tails;
+import turntable.control.backup.BackupDuty;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
@@ -47,7 +47,8 @@ class StandbyControllerTest {
                 "first",
                 (_, _) -> {
                   throw new AssertionError("it has no subscription");
-                }, BackupDuty.NONE)) {
+                },
+                BackupDuty.NONE)) {
       assertThat(worked.await(300, TimeUnit.MILLISECONDS)).isFalse();
       catalog.leave("controller-1");
       assertThat(worked.await(30, TimeUnit.SECONDS)).isTrue();

@@ -1,6 +1,5 @@
 package turntable.catalog;
 
-import java.util.Optional;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Entry;

@@ -1,19 +1,19 @@
 package turntable.table;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import turntable.table.format.History;
-import turntable.table.format.Checkpoint;
-import turntable.table.format.Edits;
-import turntable.table.layer.Run;
 import java.util.stream.Stream;
-import java.util.List;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.TableLog;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.SharedCache;
+import turntable.table.format.Checkpoint;
+import turntable.table.format.Edits;
 import turntable.table.format.FileName;
+import turntable.table.format.History;
+import turntable.table.layer.Run;
 import turntable.table.upkeep.Reachable;
 
 /** Names the files that a table needs. Any thread may use it. */
@@ -31,8 +31,7 @@ public final class TableFiles {
     public static Roots ofCheckpoint(long tableId, byte[] stored) {
       Checkpoint checkpoint = Checkpoint.fromBytes(stored);
       History history = checkpoint.history();
-      return new Roots(
-          tableId, checkpoint.runs(), history == null ? List.of() : List.of(history));
+      return new Roots(tableId, checkpoint.runs(), history == null ? List.of() : List.of(history));
     }
 
     public static Roots ofChange(long tableId, byte[] stored) {

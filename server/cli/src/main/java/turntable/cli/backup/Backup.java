@@ -1,8 +1,5 @@
 package turntable.cli.backup;
 
-import turntable.control.backup.SideBySide;
-import turntable.control.backup.LocalFolder;
-import turntable.catalog.protocol.AppliedBatch;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -11,29 +8,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import turntable.blob.BlobStore;
-import turntable.blob.Seeding;
 import turntable.catalog.CatalogImage;
-import turntable.catalog.api.Entry;
-import turntable.catalog.api.Member;
-import turntable.catalog.api.Origin;
-import turntable.catalog.api.Sighting;
-import turntable.catalog.store.SightingFiles;
-import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
-import turntable.cli.cluster.NodeDescription;
-import turntable.cli.cluster.Origins;
-import turntable.cli.cluster.S3Access;
-import turntable.metadata.Item;
-import turntable.proxy.session.DatabaseUsers;
-import turntable.proxy.session.TemporarySchema;
+import turntable.control.backup.SideBySide;
 
 /** A finished backup, every byte of which has been checked. */
 public final class Backup extends Restorable {

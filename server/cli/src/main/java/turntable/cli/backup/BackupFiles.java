@@ -1,31 +1,26 @@
 package turntable.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import turntable.control.backup.LocalFolder;
-import turntable.control.backup.SideBySide;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import turntable.control.backup.LocalFolder;
+import turntable.control.backup.SideBySide;
 
 /**
  * A backup's directory, in which every file has a checksum. docs/formats/backup.md gives the

@@ -2,7 +2,6 @@ package turntable.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import turntable.control.backup.SideBySide;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import turntable.catalog.api.TableLog;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.control.ControllerNode;
+import turntable.control.backup.SideBySide;
 import turntable.net.Deadline;
 import turntable.table.TableFiles;
 import turntable.table.upkeep.BackupHold;

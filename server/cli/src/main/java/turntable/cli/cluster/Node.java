@@ -2,9 +2,6 @@ package turntable.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import turntable.control.backup.BackupKeeper;
-import turntable.control.backup.Shipper;
-import turntable.controlapi.ControlProtocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +31,10 @@ import turntable.catalog.store.SightingFiles;
 import turntable.cli.monitor.Metrics;
 import turntable.cli.monitor.Monitor;
 import turntable.control.ControllerNode;
+import turntable.control.backup.BackupKeeper;
+import turntable.control.backup.Shipper;
 import turntable.control.console.Console;
+import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.Subscription;
 import turntable.engine.EngineNode;
 import turntable.engine.Joining;
@@ -257,9 +257,11 @@ public final class Node implements AutoCloseable {
         ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
         String password = Subscription.password(directory.read(ClusterDirectory.SECRET));
         BackupKeeper backup =
-            own(new BackupKeeper(
-                new Shipper.Cluster(catalog, store, cluster.database(), cluster.administrator()),
-                new BackupPlaces(directory)::open));
+            own(
+                new BackupKeeper(
+                    new Shipper.Cluster(
+                        catalog, store, cluster.database(), cluster.administrator()),
+                    new BackupPlaces(directory)::open));
         transport.serveBlocking(ControlProtocol.BACKUP, _ -> backup.progress());
         monitor.add(page -> Metrics.ofBackup(page, backup.progress()));
         duties =
@@ -273,7 +275,8 @@ public final class Node implements AutoCloseable {
                         cluster.database(),
                         (role, database) ->
                             access.connect(
-                                role, password, database, ConsoleAccess.FOR_SUBSCRIPTIONS), backup)));
+                                role, password, database, ConsoleAccess.FOR_SUBSCRIPTIONS),
+                        backup)));
         if (cluster.icebergPort() != null) {
           IcebergNode.Settings iceberg =
               new IcebergNode.Settings(

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.blob.ClaimedStore;
 import turntable.catalog.CatalogClient;

@@ -1,11 +1,7 @@
 package turntable.cli.cluster;
 
-import static java.util.Objects.requireNonNullElse;
-
-import picocli.CommandLine.Mixin;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import turntable.s3.Bucket;
 
@@ -30,8 +26,8 @@ final class S3Options {
   @Mixin private S3Service service = new S3Service();
 
   S3Service service() {
- return service;
-}
+    return service;
+  }
 
   @Nullable Bucket bucket() {
     if (location == null && !service.isUnused()) {

@@ -1,6 +1,5 @@
 package turntable.cli.monitor;
 
-import turntable.controlapi.ContinuousBackup;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.state.Limits;
+import turntable.controlapi.ContinuousBackup;
 import turntable.engine.EngineNode;
 import turntable.net.Address;
 import turntable.net.Deadline;

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
 import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.AppliedBatch;
+import turntable.control.shapes.ShapeArchive;
 import turntable.net.codec.Codec;
+import turntable.table.format.FileName;
 
 /**
  * The files of a continuous backup: their names, and their bytes. A file that is damaged counts as
@@ -142,12 +144,27 @@ public final class Archive implements AutoCloseable {
 
   /** Marks a folder as a destination, unless it has other files. */
   public void mark() {
-    if (!exists() && folder.list("").anyMatch(name -> !name.startsWith(LocalFolder.DRAFTS))) {
+    if (!exists() && folder.list("").anyMatch(name -> !isOwn(name))) {
       throw new IllegalArgumentException(
           folder + " has other files; give a continuous backup a place of its own");
     }
     requireKnownFormat();
     put(MARKER, new byte[0]);
+  }
+
+  /** A bucket that is emptied takes files from a run until the run notices. */
+  private static boolean isOwn(String name) {
+    String[] words = name.split("/", 3);
+    return switch (words[0] + "/") {
+      case LocalFolder.DRAFTS -> true;
+      case HEADS, CATALOGS, LOG -> words.length > 1 && Timeline.isRun(words[1]);
+      case OBJECTS -> words.length > 1 && isOwnObject(name.substring(OBJECTS.length()));
+      default -> false;
+    };
+  }
+
+  private static boolean isOwnObject(String name) {
+    return FileName.parse(name) != null || ShapeArchive.wasSavedBefore(name, Long.MAX_VALUE);
   }
 
   /** Comes first, because a newer format may have other names. */

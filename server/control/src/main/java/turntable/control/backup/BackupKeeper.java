@@ -1,8 +1,8 @@
 package turntable.control.backup;
 
 import java.time.Duration;
-import java.util.function.Function;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
 import turntable.catalog.api.Entry;
@@ -18,7 +18,9 @@ import turntable.table.TableHistory;
 public final class BackupKeeper implements BackupDuty, AutoCloseable {
   public static final Duration PAUSE = Duration.ofMillis(250);
 
-  /** After this, clean-up goes on, so that an absent destination cannot fill the cluster's disks. */
+  /**
+   * After this, clean-up goes on, so that an absent destination cannot fill the cluster's disks.
+   */
   private static final Duration MAX_HOLD = Duration.ofHours(1);
 
   private static final Duration MAX_LEAVING = Duration.ofSeconds(2);

@@ -24,13 +24,14 @@ public record Expiry(Archive archive) {
   }
 
   private boolean isSound(BaseName name) {
-    return Archive.ifSound(() -> {
-          int parts = archive.read(name.in(Archive.BASES), Archive.BASE).parts();
-          for (int i = 0; i < parts; i++) {
-            var _ = archive.get(name.ofPart(i));
-          }
-          return parts;
-        })
+    return Archive.ifSound(
+            () -> {
+              int parts = archive.read(name.in(Archive.BASES), Archive.BASE).parts();
+              for (int i = 0; i < parts; i++) {
+                var _ = archive.get(name.ofPart(i));
+              }
+              return parts;
+            })
         .isPresent();
   }
 

@@ -80,7 +80,8 @@ final class FileCopier {
       List<String> names = new ArrayList<>();
       for (Set<File> level : byHeight.values()) {
         SideBySide.forEach(
-            level, FILES_AT_ONCE,
+            level,
+            FILES_AT_ONCE,
             file -> {
               if (!there.test(file.name())) {
                 copy(file);

@@ -18,7 +18,10 @@ import turntable.table.TableFiles;
 
 /** Finds what a cluster held at a time in its continuous backup, or else the last time before. */
 public final class Recovery {
-  /** The cluster at one position. Each of its {@code objects} has been checked. The position names one state among those that follow as many forced {@code recoveries}. */
+  /**
+   * The cluster at one position. Each of its {@code objects} has been checked. The position names
+   * one state among those that follow as many forced {@code recoveries}.
+   */
   public record Moment(
       CatalogImage catalog,
       Instant time,
@@ -163,17 +166,19 @@ public final class Recovery {
 
     private void check(TableLog table) {
       boolean whole =
-          Archive.ifSound(() -> {
-                SideBySide.forEach(filesOf(table), Recovery.this::requireSound);
-                return table;
-              })
+          Archive.ifSound(
+                  () -> {
+                    SideBySide.forEach(filesOf(table), Recovery.this::requireSound);
+                    return table;
+                  })
               .isPresent();
       var _ = whole ? broken.remove(table.head().id()) : broken.add(table.head().id());
     }
 
     @Override
     public void tookEffect(Command command) {
-      Archive.interpret("a commit", () -> NamedFiles.by(command)).forEach(roots -> image.table(roots.tableId()).ifPresent(this::check));
+      Archive.interpret("a commit", () -> NamedFiles.by(command))
+          .forEach(roots -> image.table(roots.tableId()).ifPresent(this::check));
     }
 
     @Override

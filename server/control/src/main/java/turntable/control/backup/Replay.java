@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
 import turntable.catalog.CatalogImage;
 import turntable.catalog.protocol.AppliedBatch;
@@ -29,6 +28,12 @@ final class Replay {
   private final CatalogImage image;
   private final List<Span> spans;
   private long millis;
+
+  /**
+   * By the segments so far. It counts only where the log ends, since a command that was on its way
+   * then has an earlier time, and is in the next segment.
+   */
+  private long acknowledgedBefore;
 
   /** Throws if the base is damaged. */
   Replay(Archive archive, Timeline timeline, BaseName name) {
@@ -104,10 +109,17 @@ final class Replay {
                 this::fetch)
             .iterator();
     while (image.position() < span.handedOverAt() && segments.hasNext()) {
-      Segment segment = segments.next().get();
+      Segment segment;
+      try {
+        segment = segments.next().get();
+      } catch (BlobException e) {
+        endAt(Archive.damageIn(e), until, observer);
+        return;
+      }
       for (AppliedBatch batch : segment.batches()) {
         if (batch.after() > image.position()) {
-          throw lacking(span);
+          endAt(lackIn(span), until, observer);
+          return;
         }
         if (batch.last() > image.position() && image.position() < span.handedOverAt()) {
           reach(Math.min(batch.timeMillis(), until), observer);
@@ -117,24 +129,29 @@ final class Replay {
           apply(batch, observer);
         }
       }
-      if (image.position() < span.handedOverAt()) {
-        reach(Math.min(segment.millis(), until), observer);
-        if (millis >= until) {
-          return;
-        }
+      if (segment.batches().stream().allMatch(batch -> batch.last() <= image.position())) {
+        acknowledgedBefore = Math.max(acknowledgedBefore, segment.millis());
       }
     }
     Head head = span.head();
     if (span.handedOverAt() != Span.NEVER) {
       if (image.position() < span.handedOverAt()) {
-        throw lacking(span);
+        endAt(lackIn(span), until, observer);
       }
     } else if (head == null) {
-      throw Archive.damage(Archive.HEADS + span.run() + " is missing or fails its checksum");
+      endAt(Archive.HEADS + span.run() + " is missing or fails its checksum", until, observer);
     } else if (image.position() < head.position()) {
-      throw lacking(span);
+      endAt(lackIn(span), until, observer);
     } else {
-      reach(Math.min(head.millis(), until), observer);
+      reach(Math.min(Math.max(head.millis(), acknowledgedBefore), until), observer);
+    }
+  }
+
+  /** Throws unless the log before the damage has all that was acknowledged by the time. */
+  private void endAt(String damage, long until, Observer observer) {
+    reach(Math.min(acknowledgedBefore, until), observer);
+    if (millis < until) {
+      throw Archive.damage(damage);
     }
   }
 
@@ -150,9 +167,10 @@ final class Replay {
     }
   }
 
-  private BlobException lacking(Span span) {
-    return Archive.damage(
-        Archive.segmentsOf(span.run()) + " lacks the commands after position " + image.position());
+  private String lackIn(Span span) {
+    return Archive.segmentsOf(span.run())
+        + " lacks the commands after position "
+        + image.position();
   }
 
   private void reach(long time, Observer observer) {

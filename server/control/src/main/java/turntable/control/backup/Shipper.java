@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Sighting;
@@ -69,7 +70,8 @@ public final class Shipper {
     String earlier = timeline.last().map(Timeline.Span::run).orElse(null);
     Head last = timeline.last().map(Timeline.Span::head).orElse(null);
     boolean kept = last != null && Timeline.fateOf(last, cluster.catalog()) == Sighting.Fate.KEPT;
-    int recoveries = timeline.newestHead().map(Head::recoveries).orElse(0) + (kept || earlier == null ? 0 : 1);
+    int recoveries =
+        timeline.newestHead().map(Head::recoveries).orElse(0) + (kept || earlier == null ? 0 : 1);
     if (last != null && kept && mayContinue && hasBase(timeline) && isFollowedInLog(last)) {
       head = first(earlier, true, recoveries, last.position(), last.millis(), last.seen());
     } else {
@@ -144,15 +146,31 @@ public final class Shipper {
     AppliedBatch last = batches.getLast();
     boolean all = last.last() >= target;
     long millis = Math.max(last.timeMillis() + 1, all ? askedAt : 0);
+    String segment = Archive.segment(run, last.last());
+    store(segment, new Archive.Segment(batches, millis));
     try {
-      copier.copyNew(filesNamedIn(batches));
+      advance(head.reaching(last.last(), millis, seen));
+    } catch (Ended e) {
+      if (e.reason == Ended.Reason.LOSS) {
+        // Log without a head would keep the next run from going on from an earlier one.
+        archive.folder().delete(segment);
+      }
+      throw e;
+    }
+    return all;
+  }
+
+  private void store(String name, Archive.Segment segment) {
+    try {
+      copier.copyNew(filesNamedIn(segment.batches()));
+      archive.write(name, Archive.SEGMENT, segment);
     } catch (FileCopier.Gone e) {
       throw new Ended(Ended.Reason.GAP, "the cluster no longer has a file: " + e.getMessage());
+    } catch (BlobException e) {
+      // A directory that was emptied refuses files, and its old position must not be reported.
+      requireNewest();
+      throw e;
     }
-    archive.write(
-        Archive.segment(run, last.last()), Archive.SEGMENT, new Archive.Segment(batches, millis));
-    advance(head.reaching(last.last(), millis, seen));
-    return all;
   }
 
   private List<Roots> filesNamedIn(List<AppliedBatch> batches) {

@@ -129,7 +129,8 @@ final class Shipping implements AutoCloseable {
 
   private void addBases(Shipper run, Archive archive) throws InterruptedException {
     Duration every = retention.compareTo(BASE_EVERY) < 0 ? retention.dividedBy(2) : BASE_EVERY;
-    Deadline due = Deadline.after(every).atMost(run.head().continues() ? BASE_AFTER_HAND_OVER : every);
+    Deadline due =
+        Deadline.after(every).atMost(run.head().continues() ? BASE_AFTER_HAND_OVER : every);
     long last = run.head().position();
     baseProblem = null;
     while (isPresent(run)) {

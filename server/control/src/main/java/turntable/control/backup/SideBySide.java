@@ -1,14 +1,14 @@
 package turntable.control.backup;
 
-import java.util.Spliterator;
-import java.util.Spliterators;
-import java.util.stream.StreamSupport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Works on a few files at once. */
 public final class SideBySide {
@@ -27,7 +27,8 @@ public final class SideBySide {
 
   static <T> void forEach(Collection<T> items, int atOnce, Task<T> task) {
     map(
-            items.stream(), atOnce,
+            items.stream(),
+            atOnce,
             item -> {
               try {
                 task.run(item);
@@ -46,6 +47,8 @@ public final class SideBySide {
 
   private static <T, R> Stream<R> map(Stream<T> items, int atOnce, Function<T, R> work) {
     // Through an iterator, or a source that comes in pages would be worked on a page at a time.
-    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(items.iterator(), Spliterator.ORDERED), false).gather(Gatherers.mapConcurrent(atOnce, work));
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(items.iterator(), Spliterator.ORDERED), false)
+        .gather(Gatherers.mapConcurrent(atOnce, work));
   }
 }

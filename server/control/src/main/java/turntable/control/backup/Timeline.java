@@ -48,7 +48,11 @@ public final class Timeline {
     this.archive = archive;
     archive.requireKnownFormat();
     List<BaseName> stored =
-        archive.folder().list(Archive.BASES).flatMap(name -> BaseName.parse(name).stream()).toList();
+        archive
+            .folder()
+            .list(Archive.BASES)
+            .flatMap(name -> BaseName.parse(name).stream())
+            .toList();
     // A run writes its head before any log, so log without a head shows damage.
     String newest = runsIn(archive, Archive.HEADS, "").reduce("", (_, later) -> later);
     List<String> headless = runsIn(archive, Archive.LOG, newest + AFTER_SLASH).limit(1).toList();
@@ -62,13 +66,17 @@ public final class Timeline {
     bases = stored.stream().filter(base -> indexOf(base) >= 0).toList();
   }
 
+  static boolean isRun(String word) {
+    return RUN.matcher(word).matches();
+  }
+
   /** The run of each file in a folder, after a name. */
   static Stream<String> runsIn(Archive archive, String folder, String after) {
     return archive
         .folder()
         .list(folder, folder + after)
         .map(name -> name.split("/", -1)[1])
-        .filter(RUN.asMatchPredicate());
+        .filter(Timeline::isRun);
   }
 
   /** A deposed controller may have come further than its successor has yet. */
@@ -128,16 +136,18 @@ public final class Timeline {
     return spans.subList(first, last + 1);
   }
 
+  /**
+   * From where the log after one base ends to the next base. A run without a head vouches for
+   * nothing.
+   */
   List<Gap> gaps() {
     List<Gap> gaps = new ArrayList<>();
-    for (int i = bases.isEmpty() ? 0 : indexOf(bases.getFirst()); i + 1 < spans.size(); i++) {
-      Head before = spans.get(i).head();
-      Head after = spans.get(i + 1).head();
-      if (before != null
-          && after != null
-          && !after.continues()
-          && before.millis() < after.startMillis()) {
-        gaps.add(new Gap(before.millis(), after.startMillis()));
+    for (int i = 0; i + 1 < bases.size(); i++) {
+      BaseName next = bases.get(i + 1);
+      Span end = from(bases.get(i)).getLast();
+      long reached = end.head() == null ? bases.get(i).millis() : end.head().millis();
+      if (indexOf(next) > spans.indexOf(end) && reached < next.millis()) {
+        gaps.add(new Gap(reached, next.millis()));
       }
     }
     return gaps;
@@ -157,7 +167,10 @@ public final class Timeline {
 
   /** Refuses the backup of another cluster, which a restored one or a copy is too. */
   public void requireOwn(CatalogClient catalog) {
-    if (!runs.isEmpty() && newestHead().isEmpty()) {
+    // With no base either, there is only what a run stored after the destination was emptied.
+    if (!runs.isEmpty()
+        && newestHead().isEmpty()
+        && archive.folder().list(Archive.BASES).findAny().isPresent()) {
       throw new IllegalStateException(
           archive + " is too damaged to tell whose backup it is; use a new destination");
     }

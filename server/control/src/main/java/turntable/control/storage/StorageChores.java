@@ -1,6 +1,5 @@
 package turntable.control.storage;
 
-import turntable.control.backup.BackupDuty;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -13,6 +12,7 @@ import turntable.blob.BlobStore;
 import turntable.blob.LostNodes;
 import turntable.blob.Spares;
 import turntable.catalog.api.Catalog;
+import turntable.control.backup.BackupDuty;
 import turntable.controlapi.Retention;
 import turntable.net.Transport;
 import turntable.table.upkeep.BackupHold;

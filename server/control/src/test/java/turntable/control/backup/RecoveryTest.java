@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
 import com.github.luben.zstd.Zstd;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -30,6 +30,7 @@ import turntable.catalog.state.Command;
 import turntable.catalog.state.Limits;
 import turntable.control.backup.Archive.BaseName;
 import turntable.control.backup.Archive.Head;
+import turntable.controlapi.ContinuousBackup.Gap;
 
 /** Backups that are laid out by hand. The command at position N makes a table, at N seconds. */
 class RecoveryTest {
@@ -148,7 +149,8 @@ class RecoveryTest {
   private void assertRefused(@Nullable Long millis, String why, long lastMillis) {
     assertThatThrownBy(() -> positionAt(millis))
         .hasMessageContaining(why)
-        .hasMessageEndingWith("the last time that it can give is " + Instant.ofEpochMilli(lastMillis));
+        .hasMessageEndingWith(
+            "the last time that it can give is " + Instant.ofEpochMilli(lastMillis));
     assertThat(positionAt(lastMillis)).isEqualTo((lastMillis - 1) / 1_000);
   }
 
@@ -172,6 +174,45 @@ class RecoveryTest {
     ship(1, 0, false, 2, 10);
     ship(2, 1, true, 4, 6);
     assertThat(positionAt(null)).isEqualTo(10);
+  }
+
+  @Test
+  void aCommandThatWasOnItsWayCountsFromItsOwnTime() {
+    ship(1, 0, false, 2, 6);
+    String first = Archive.segment(run(1), 4);
+    archive.write(
+        first,
+        Archive.SEGMENT,
+        new Archive.Segment(archive.read(first, Archive.SEGMENT).batches(), 5_800));
+    assertThat(positionAt(5_001L)).isEqualTo(5);
+
+    // That time was reported, and so it needs nothing that was stored later.
+    files.remove(Archive.segment(run(1), 6));
+    assertThat(positionAt(5_800L)).isEqualTo(4);
+    assertThatThrownBy(() -> positionAt(5_801L))
+        .hasMessageEndingWith("can give is " + Instant.ofEpochMilli(5_800));
+  }
+
+  @Test
+  void aGapIsReportedThoughARunHasLostItsHead() {
+    handOverAndGap();
+    assertThat(new Timeline(archive).gaps()).containsExactly(new Gap(16_500, 20_001));
+
+    ship(5, 4, false, 30, 32);
+    assertRefused(27_000L, "has a gap", 24_500);
+    assertThat(new Timeline(archive).gaps())
+        .containsExactly(new Gap(16_500, 20_001), new Gap(24_500, 30_001));
+  }
+
+  @Test
+  void whatARunStoredInAnEmptiedDestinationIsNoStrangersFile() {
+    archive.put(Archive.segment(run(1), 4), new byte[0]);
+    archive.put(Archive.OBJECTS + "other", new byte[0]);
+    assertThatThrownBy(archive::mark).hasMessageContaining("has other files");
+
+    files.remove(Archive.OBJECTS + "other");
+    archive.mark();
+    assertThat(archive.exists()).isTrue();
   }
 
   @Test

@@ -3,13 +3,13 @@ package turntable.control.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import turntable.control.backup.BackupDuty;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import org.junit.jupiter.api.Test;
 import turntable.blob.MemoryStore;
 import turntable.catalog.LocalCatalog;
+import turntable.control.backup.BackupDuty;
 import turntable.controlapi.Retention;
 import turntable.net.Deadline;
 import turntable.net.Network;
@@ -44,7 +44,8 @@ class StorageChoresTest {
   void aBackupHoldsCleanUpBackUntilItFallsSilent() {
     LocalCatalog catalog = new LocalCatalog();
     try (Network network = Network.client(new byte[32]);
-        StorageChores chores = new StorageChores(network, catalog, new MemoryStore(), BackupDuty.NONE)) {
+        StorageChores chores =
+            new StorageChores(network, catalog, new MemoryStore(), BackupDuty.NONE)) {
       Instant start = Instant.parse("2030-01-01T00:00:00Z");
       chores.cleanUp(InstantSource.fixed(start));
       Instant due = start.plus(Duration.ofHours(2));

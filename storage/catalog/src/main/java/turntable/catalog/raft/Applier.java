@@ -1,6 +1,5 @@
 package turntable.catalog.raft;
 
-import turntable.catalog.protocol.AppliedBatch;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.model.log.LogEntry;
@@ -12,6 +11,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Absences;
+import turntable.catalog.protocol.AppliedBatch;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;

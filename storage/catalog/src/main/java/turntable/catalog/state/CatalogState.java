@@ -525,7 +525,8 @@ public final class CatalogState {
   public synchronized Optional<TableLog> tableLog(long tableId, long afterVersion) {
     return Optional.ofNullable(tables.get(tableId))
         .map(table ->
-            table.logAt(position, Objects.requireNonNull(entries.get(tableId)).definition(), afterVersion));
+            table.logAt(
+                position, Objects.requireNonNull(entries.get(tableId)).definition(), afterVersion));
   }
 
   public synchronized Announcements announcementsAfter(long after) {
@@ -554,9 +555,7 @@ public final class CatalogState {
     synchronized (this) {
       found = past.tableAfter(tableId, at);
     }
-    return found
-        .get()
-        .map(former -> former.table().logAt(former.until() - 1, new byte[0], 0));
+    return found.get().map(former -> former.table().logAt(former.until() - 1, new byte[0], 0));
   }
 
   public Tails largestTails(int limit) {

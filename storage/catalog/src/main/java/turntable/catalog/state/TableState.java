@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.TableLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.Route;
 import turntable.catalog.api.TableHead;
+import turntable.catalog.api.TableLog;
 import turntable.catalog.api.TableLog.Version;
 
 /**
@@ -134,7 +134,13 @@ record TableState(
 
   TableLog logAt(long position, byte[] definition, long afterVersion) {
     return new TableLog(
-        head, position, definition, checkpointVersion, checkpoint, tailAfter(afterVersion), tailBytes);
+        head,
+        position,
+        definition,
+        checkpointVersion,
+        checkpoint,
+        tailAfter(afterVersion),
+        tailBytes);
   }
 
   List<Version> tailAfter(long version) {

@@ -18,7 +18,8 @@ import turntable.system.Shell;
 
 /** An S3 server on loopback, with one bucket. */
 public final class SeaweedFs implements AutoCloseable {
-  public static final S3Store.Key KEY = new S3Store.Key("test-key-id", "test-secret-" + UUID.randomUUID());
+  public static final S3Store.Key KEY =
+      new S3Store.Key("test-key-id", "test-secret-" + UUID.randomUUID());
 
   private final int port = FreePorts.block();
   private final Process process;

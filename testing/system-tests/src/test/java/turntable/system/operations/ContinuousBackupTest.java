@@ -1,7 +1,9 @@
 package turntable.system.operations;
 
+import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.blob.BlobStore;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Member;
 import turntable.cli.backup.Continuity;
 import turntable.cli.backup.PointInTime;
 import turntable.cli.cluster.BackupPlaces;
@@ -34,7 +37,10 @@ import turntable.control.backup.Expiry;
 import turntable.control.backup.LocalFolder;
 import turntable.control.backup.Recovery;
 import turntable.control.backup.Shipper;
+import turntable.controlapi.ContinuousBackup.Progress;
+import turntable.controlapi.ControlProtocol;
 import turntable.net.Deadline;
+import turntable.net.Method;
 import turntable.net.Network;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Server;
@@ -189,7 +195,8 @@ class ContinuousBackupTest {
             Instant last = Instant.parse(refusal.getMessage().replaceAll(".* ", ""));
             assertThat(last).isBetween(beforeLost, afterLost);
             try (EmbeddedCluster restored = restore(old, last)) {
-              assertThat(value(restored, "SELECT count(DISTINCT md5) FROM kept")).isEqualTo("30000");
+              assertThat(value(restored, "SELECT count(DISTINCT md5) FROM kept"))
+                  .isEqualTo("30000");
             }
           });
     }
@@ -219,6 +226,44 @@ class ContinuousBackupTest {
         assertThat(value(restored, "SELECT count(DISTINCT md5) FROM later")).isEqualTo("30000");
       }
     }
+  }
+
+  @Test
+  void anEmptiedDestinationIsStartedAnewUnderWrites() throws Exception {
+    try (EmbeddedCluster old = new EmbeddedCluster(root.resolve("old"));
+        Transfers transfers = new Transfers(old)) {
+      start(old);
+      Files.move(destination(), root.resolve("emptied"));
+      while (continuity(old).show(false)) {
+        transfers.await(10);
+      }
+      assertThat(progress(old).reach()).isNull();
+
+      // The run that is held up may store a segment as soon as the command has marked the place.
+      Path log = Files.createDirectories(destination().resolve("log"));
+      try (Stream<Path> runs = Files.list(root.resolve("emptied/heads"))) {
+        Path ofRun = Files.createDirectory(log.resolve(runs.toList().getFirst().getFileName()));
+        Files.createFile(ofRun.resolve("00000000000000ff"));
+      }
+      Files.copy(root.resolve("emptied/continuous"), destination().resolve("continuous"));
+
+      start(old);
+      Instant again = mark();
+      awaitShipped(again);
+      assertThat(new Recovery(archive()).at(again).time()).isCloseTo(again, within(1, SECONDS));
+    }
+  }
+
+  private static Progress progress(EmbeddedCluster cluster) throws IOException {
+    return new LocalCluster(cluster.directory())
+        .withCatalog((transport, catalog) -> {
+          Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+          Member controller =
+              catalog.currentFleet(deadline).join().withRole(Member.Role.CONTROLLER).getFirst();
+          return transport
+              .call(controller.address(), ControlProtocol.BACKUP, Method.NOTHING, deadline)
+              .join();
+        });
   }
 
   private static void copy(Path from, Path to) throws IOException {
@@ -263,7 +308,10 @@ class ContinuousBackupTest {
         BackupKeeper keeper =
             new BackupKeeper(
                 new Shipper.Cluster(
-                    catalog, store, old.description().database(), old.description().administrator()),
+                    catalog,
+                    store,
+                    old.description().database(),
+                    old.description().administrator()),
                 new BackupPlaces(old.directory())::open)) {
       start(old);
       old.stop("controller-1");

@@ -63,8 +63,7 @@ class LostClusterTest {
         assertThat(status.get("gaps")).isEmpty();
         reported = Instant.parse(status.get("last_time").asText());
         cluster.signal(
-            "KILL",
-            cluster.status().get("nodes").findValuesAsText("name").toArray(String[]::new));
+            "KILL", cluster.status().get("nodes").findValuesAsText("name").toArray(String[]::new));
       }
       Map<String, String> variables = new HashMap<>(KEY);
       variables.put("PGPASSWORD", cluster.environment().get("PGPASSWORD"));

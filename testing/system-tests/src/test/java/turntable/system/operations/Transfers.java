@@ -126,7 +126,8 @@ final class Transfers implements AutoCloseable {
       assertThat(held).allMatch(ticket -> sent.get(ticket).isBefore(time.plusMillis(2)));
       assertThat(
               TextRows.of(
-                  connection, "SELECT nextval('transfers_id_seq') > (SELECT max(id) FROM transfers)"))
+                  connection,
+                  "SELECT nextval('transfers_id_seq') > (SELECT max(id) FROM transfers)"))
           .containsExactly(List.of("t"));
     }
   }
