@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
 
   private final TreeMap<String, File> files = new TreeMap<>();
   private long writesLeft = Long.MAX_VALUE;
+  private Runnable onSync = () -> {};
 
   public SimulatedDisk copy() {
     SimulatedDisk copy = new SimulatedDisk();
@@ -80,6 +81,10 @@ public final class SimulatedDisk implements Disk {
     writesLeft = writes;
   }
 
+  void onSync(Runnable listener) {
+    onSync = listener;
+  }
+
   private void spendWrite() throws Failure {
     if (writesLeft-- <= 0) {
       throw new Failure();
@@ -112,6 +117,7 @@ public final class SimulatedDisk implements Disk {
 
       @Override
       public void sync() throws IOException {
+        onSync.run();
         truncate(name, length(name));
       }
 

@@ -39,6 +39,7 @@ final class SimulatedMember {
   private Replica replica;
   private boolean lostData;
   private long deadUntil;
+  private Duration syncTime = Duration.ZERO;
 
   SimulatedMember(
       Address address,
@@ -74,6 +75,8 @@ final class SimulatedMember {
     process = started;
     replica = null;
     disk.failAfter(Long.MAX_VALUE);
+    disk.onSync(started::noteSync);
+    started.slowSyncsBy(syncTime);
     Transport transport = network.attach(address, started);
     try {
       if (!lostData) {
@@ -174,6 +177,12 @@ final class SimulatedMember {
   void losePower() {
     process.kill();
     disk.losePower(world.random);
+  }
+
+  /** Also after a restart. */
+  void slowSyncsBy(Duration time) {
+    syncTime = time;
+    process.slowSyncsBy(time);
   }
 
   void failDiskAfter(int writes) {

@@ -13,6 +13,9 @@ public final class SimulatedProcess implements Scheduler {
   private boolean frozen;
   private boolean dead;
   private long clockSteps;
+  private long syncNanos;
+  private long blockedUntil;
+  private boolean beside;
 
   public SimulatedProcess(World world) {
     this.world = world;
@@ -29,6 +32,26 @@ public final class SimulatedProcess implements Scheduler {
 
   void stepClock(Duration step) {
     clockSteps += step.toMillis();
+  }
+
+  /** For the syncs that begin from now on. */
+  void slowSyncsBy(Duration time) {
+    syncNanos = time.toNanos();
+  }
+
+  /** A sync in an ordered task holds up all the others. */
+  void noteSync() {
+    if (!beside) {
+      blockedUntil = Math.max(blockedUntil, world.now()) + syncNanos;
+    }
+  }
+
+  private void runBeside(Runnable task) {
+    run(() -> {
+      beside = true;
+      task.run();
+      beside = false;
+    });
   }
 
   void freeze() {
@@ -53,6 +76,8 @@ public final class SimulatedProcess implements Scheduler {
   void run(Runnable task) {
     if (frozen) {
       held.add(task);
+    } else if (world.now() < blockedUntil) {
+      world.at(blockedUntil, () -> run(task));
     } else if (!dead) {
       task.run();
     }
@@ -70,12 +95,13 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public void background(Runnable task) {
-    world.within(Duration.ofMillis(200), () -> run(task));
+    world.within(Duration.ofMillis(200), () -> runBeside(task));
   }
 
   @Override
   public void sync(Runnable task) {
-    world.within(Duration.ofMillis(world.oneIn(50) ? 100 : 1), () -> run(task));
+    long usual = world.random.nextLong(Duration.ofMillis(world.oneIn(50) ? 100 : 1).toNanos());
+    world.at(world.now() + usual + syncNanos, () -> runBeside(task));
   }
 
   @Override

@@ -100,6 +100,26 @@ final class Simulation {
     return simulation.run();
   }
 
+  /** The same while some or all disks take up to three seconds over a sync, for a time. */
+  static Report runWithSlowDisks(long seed) {
+    Simulation simulation = new Simulation(seed, seed % 2 == 0);
+    for (int i = 0; i < 6; i++) {
+      simulation.world.within(STORM, simulation::slowDisks);
+    }
+    simulation.world.at(
+        STORM.toNanos(),
+        () -> simulation.members.forEach(member -> member.slowSyncsBy(Duration.ZERO)));
+    return simulation.run();
+  }
+
+  private void slowDisks() {
+    Duration time = Duration.ofMillis(world.anyOf(List.of(0, 30, 100, 300, 1000, 3000)));
+    boolean all = world.oneIn(2);
+    members.stream()
+        .filter(_ -> all || world.oneIn(2))
+        .forEach(member -> member.slowSyncsBy(time));
+  }
+
   private void handOver() {
     for (SimulatedMember member : members) {
       if (member.leads()) {

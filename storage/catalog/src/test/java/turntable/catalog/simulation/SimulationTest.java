@@ -46,6 +46,11 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldOnSlowDisks() {
+    runSeeds(Simulation::runWithSlowDisks);
+  }
+
+  @Test
   void promisesHoldUnderFaults() {
     Map<String, Long> counts = runSeeds(Simulation::run);
     if (count >= 100) {
