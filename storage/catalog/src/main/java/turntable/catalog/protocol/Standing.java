@@ -18,6 +18,7 @@ import turntable.net.Address;
  * @param clockMillis its time of day, or 0 from a release that does not tell it
  * @param out the members that its log has taken out of the voters
  * @param excused those among them that a recovery would not wait for
+ * @param storingVote whether its newest term or vote is still on its way to the disk
  */
 public record Standing(
     Address address,
@@ -35,7 +36,8 @@ public record Standing(
     @Nullable Sighting objection,
     long clockMillis,
     List<Address> out,
-    List<Address> excused) {
+    List<Address> excused,
+    boolean storingVote) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

@@ -23,6 +23,7 @@ final class DurableLog implements RaftStore {
   private final Map<Integer, StateChunk> received = new TreeMap<>();
   private final LogSyncs syncs;
   private boolean deferring;
+  private volatile long throughVote;
 
   private long receivingIndex;
   private long lastLargeIndex;
@@ -85,12 +86,23 @@ final class DurableLog implements RaftStore {
     received.clear();
   }
 
+  /** It only starts the sync. A message that rests on the vote must wait for {@link #syncs}. */
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState state) {
     RaftEndpoint candidate = state.getVotedFor();
+    long before = log.added();
     log.add(
         new LogRecord.Vote(state.getTerm(), candidate == null ? null : Seat.addressOf(candidate)));
-    thread.runOrThrow(log::flush);
+    if (log.added() > before) {
+      throughVote = log.added();
+      // Afterwards, so that a new term and the vote in it share one sync.
+      thread.post(syncs::start);
+    }
+  }
+
+  /** Whether the newest term or vote is not on disk yet. For any thread. */
+  boolean isStoringVote() {
+    return log.flushed() < throughVote;
   }
 
   @Override

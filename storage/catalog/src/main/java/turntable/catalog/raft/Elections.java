@@ -24,9 +24,7 @@ import turntable.net.Address;
 final class Elections {
   private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
 
-  /**
-   * A candidate waits twice as long after each failure, so that slow disks can still vote in time.
-   */
+  /** A candidate waits twice as long after each failure, so that slow links can carry votes. */
   private static final int CANDIDATE_TICKS = 3;
 
   private static final int MAX_DOUBLINGS = 4;
@@ -103,10 +101,22 @@ final class Elections {
       candidateTerm = state.term();
       int wait = CANDIDATE_TICKS << Math.min(failures++, MAX_DOUBLINGS);
       nextAttemptTick = ticks + random.nextInt(wait / 2 + 1, wait + 1);
+    } else if (awaitsDisks(self, others)) {
+      nextAttemptTick++;
     } else if (ticks >= nextAttemptTick) {
       stand(self, others);
     }
     considerRecovery(self, others);
+  }
+
+  /** The time that votes take to be stored does not count, unless enough others could decide. */
+  private boolean awaitsDisks(Standing self, List<Standing> others) {
+    long storing = others.stream().filter(Standing::storingVote).count();
+    long free = others.stream().filter(other -> other.counts() && !other.storingVote()).count();
+    return self.storingVote()
+        || (state.role() == RaftRole.CANDIDATE
+            && storing > 0
+            && (suspicion.holdsBallot() || 1 + free < Protocol.majorityOf(self.members().size())));
   }
 
   /**

@@ -49,8 +49,14 @@ final class LogSyncs {
     }
   }
 
+  /** Whether a task has been waiting for over a tick. */
+  boolean areBehind() {
+    return !waiters.isEmpty()
+        && thread.scheduler().nanoTime() - waiters.element().since() > TickClock.TICK.toNanos();
+  }
+
   void start() {
-    if (runningSince == null) {
+    if (runningSince == null && (!waiters.isEmpty() || log.flushed() < log.added())) {
       runningSince = thread.scheduler().nanoTime();
       thread.sync(() -> {
         long start = thread.scheduler().nanoTime();

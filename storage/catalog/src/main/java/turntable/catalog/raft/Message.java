@@ -20,6 +20,11 @@ sealed interface Message {
             && (append.entries().isEmpty() || !append.entries().getFirst().operation().isLarge()));
   }
 
+  /** Whether it may leave only once its sender's term, vote and entries are synced. */
+  default boolean restsOnDisk() {
+    return this instanceof Answer || this instanceof Vote || this instanceof Voted;
+  }
+
   /** What a follower says to its leader. */
   sealed interface Answer extends Message {}
 
@@ -55,7 +60,10 @@ sealed interface Message {
       long flow)
       implements Message {}
 
-  record Appended(long lastIndex, long flow) implements Answer {}
+  record Appended(long lastIndex, long flow) implements Answer {
+    /** Answers no request and promises nothing, so it need not wait for the disk. */
+    static final Appended SIGN_OF_LIFE = new Appended(0, 0);
+  }
 
   /** {@code retryAfter} is an index at which the logs probably agree. */
   record Refused(long nextIndex, long retryAfter, long flow) implements Answer {}

@@ -1,6 +1,7 @@
 package turntable.catalog.raft;
 
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +103,10 @@ final class RaftThread implements RaftNodeExecutor {
 
   @Override
   public void submit(Runnable task) {
-    post(task::run);
+    // That one would wait for the disk here. Replication has the leader's log synced.
+    if (!(task instanceof FlushTask)) {
+      post(task::run);
+    }
   }
 
   /** The library's timers count whole seconds; {@link Elections} and {@link Feed} do their work. */

@@ -211,6 +211,10 @@ public final class Replica {
       }
       return;
     }
+    if (arrived.message() instanceof Message.PreVote && store.isStoringVote()) {
+      // A new election would spoil the one that waits for this disk.
+      return;
+    }
     if (arrived.message() instanceof Message.Append) {
       RaftMessage append = LibraryModel.toLibrary(arrived.with(guard.admit(arrived)));
       store.deferringSyncs(() -> node.handle(append));
@@ -278,7 +282,10 @@ public final class Replica {
           LibraryModel.toMessage(
               message, state.log().lastLogOrSnapshotIndex(), state.commitIndex());
       Message released = ours == null ? null : suspicion.release(to, ours);
-      if (released instanceof Message.Answer) {
+      if (released instanceof Message.Answer && store.syncs().areBehind()) {
+        Replica.this.send(to, message.getTerm(), Message.Appended.SIGN_OF_LIFE);
+      }
+      if (released != null && released.restsOnDisk()) {
         thread.runOrThrow(() ->
             store
                 .syncs()
@@ -503,7 +510,8 @@ public final class Replica {
         witnesses.objection(),
         thread.scheduler().wallClockMillis(),
         away.out(),
-        away.excused());
+        away.excused(),
+        store.isStoringVote());
   }
 
   /** Read after the state, it covers all that this member has shown of that as leader. */

@@ -78,6 +78,11 @@ final class Suspicion {
             new LinkedHashMap<>());
   }
 
+  /** Whether this member has called a recovery election for the present term. */
+  boolean holdsBallot() {
+    return ballot != null && ballot.term() == state.term();
+  }
+
   /** The messages that the library may see, now that this one has arrived. */
   List<Envelope> admit(Envelope envelope, Absences absences) {
     if (envelope.message() instanceof Voted voted

@@ -56,6 +56,7 @@ class ElectionsTest {
         null,
         0,
         List.of(),
-        List.of());
+        List.of(),
+        false);
   }
 }
