@@ -1,14 +1,24 @@
 package turntable.engineapi;
 
+import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
-/** What a client is told of a commit for which the catalog has no {@link Room}. */
+/** What a client is told of a commit for which the catalog has no {@link Room}, or no space. */
 public final class CatalogFull {
   private CatalogFull() {}
 
-  public static SqlException error() {
+  /** Whether the same commit would be rejected again at once. */
+  public static boolean explains(Outcome.Reason reason) {
+    return reason == Outcome.Reason.NO_ROOM || reason == Outcome.Reason.DISK_FULL;
+  }
+
+  public static SqlException error(Outcome.Reason reason) {
+    if (reason == Outcome.Reason.DISK_FULL) {
+      return new SqlException(SqlState.DISK_FULL, "the catalog's disks are nearly full")
+          .with('H', "Free space on them. Reads, DELETE, TRUNCATE and DROP still work.");
+    }
     return new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED, "the catalog has no room for this change")
         .with(

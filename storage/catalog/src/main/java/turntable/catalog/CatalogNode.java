@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import turntable.catalog.api.Origin;
 import turntable.catalog.host.FileDisk;
+import turntable.catalog.host.PatientDisk;
 import turntable.catalog.host.ThreadScheduler;
 import turntable.catalog.raft.Machine;
 import turntable.catalog.raft.Startup;
@@ -49,11 +50,13 @@ public final class CatalogNode implements AutoCloseable {
   private static final long MAX_SNAPSHOT_SECONDS = 5;
 
   private final FileDisk disk;
+  private final PatientDisk patientDisk;
   private final ThreadScheduler scheduler = new ThreadScheduler("catalog");
   private final Startup startup;
 
   CatalogNode(Transport transport, Settings settings, Tuning tuning) throws IOException {
     disk = new FileDisk(settings.directory());
+    patientDisk = new PatientDisk(disk);
     try {
       startup =
           new Startup(
@@ -62,7 +65,7 @@ public final class CatalogNode implements AutoCloseable {
                   settings.members(),
                   transport,
                   scheduler,
-                  disk,
+                  patientDisk,
                   new SecureRandom(),
                   tuning,
                   () -> settings.hearing().hold(transport)),
@@ -127,7 +130,7 @@ public final class CatalogNode implements AutoCloseable {
   }
 
   /**
-   * Completes when the member is closed, or removes itself as leader, and fails if a full disk or
+   * Completes when the member is closed, or removes itself as leader, and fails if a failed sync or
    * another failure stopped it.
    */
   public CompletableFuture<Method.Nothing> stopped() {
@@ -140,6 +143,7 @@ public final class CatalogNode implements AutoCloseable {
    */
   @Override
   public void close() {
+    patientDisk.stopWaiting();
     startup
         .shortenReplay()
         .completeOnTimeout(Method.NOTHING, MAX_SNAPSHOT_SECONDS, TimeUnit.SECONDS)

@@ -203,8 +203,8 @@ final class LockedChange {
           }
           return switch (ended) {
             case Outcome.Committed _ -> answer;
-            case Outcome.Rejected(var reason, var _) when reason == Outcome.Reason.NO_ROOM ->
-                throw CatalogFull.error();
+            case Outcome.Rejected(var reason, var _) when CatalogFull.explains(reason) ->
+                throw CatalogFull.error(reason);
             case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
             case Outcome.Unknown _ -> new Reply.InDoubt(answer);
           };

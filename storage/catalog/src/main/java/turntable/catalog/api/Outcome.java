@@ -30,6 +30,9 @@ public sealed interface Outcome {
     NO_ROOM,
     /** What the transaction has read may have been written since. */
     @Since(5)
-    READS
+    READS,
+    /** It would store rows, and the members' disks are nearly full. */
+    @Since(7)
+    DISK_FULL
   }
 }

@@ -40,6 +40,11 @@ public record Part(
     return operation.equals("truncate") && change.length <= EMPTYING_BYTES;
   }
 
+  /** Whether it only deletes or locks rows. */
+  public boolean storesNoRow() {
+    return onlyEmpties() || operation.equals("delete") || operation.equals("lock");
+  }
+
   public Part withChange(byte[] other) {
     return new Part(
         tableId,

@@ -30,7 +30,7 @@ public final class CommandStream {
   private record Noted(Command command, List<Notice> notices) {
     /** A session's commit has notices if others wait for its locks. Other commands do not say. */
     boolean mayHoldOthersUp() {
-      Commit commit = commitOf(command);
+      Commit commit = command.carriedCommit();
       return commit == null || !commit.changes().isEmpty() || !notices.isEmpty();
     }
   }
@@ -83,7 +83,7 @@ public final class CommandStream {
               @Override
               public long weight(Noted noted) {
                 long bytes = COMMAND_BYTES;
-                Commit commit = commitOf(noted.command());
+                Commit commit = noted.command().carriedCommit();
                 if (commit != null) {
                   bytes += COMMAND_BYTES * commit.changes().size() + commit.entryBytes();
                   for (Part part : commit.parts()) {
@@ -103,16 +103,6 @@ public final class CommandStream {
                 return bytes;
               }
             });
-  }
-
-  private static @Nullable Commit commitOf(Command command) {
-    return switch (command) {
-      case Command.Write write -> write.commit();
-      case Command.WriteUnderLocks write -> write.commit();
-      case Command.WriteAdding write -> write.commit();
-      case Command.WriteAndFlip write -> write.commit();
-      default -> null;
-    };
   }
 
   public CompletableFuture<Command.Result> submit(

@@ -11,6 +11,7 @@ import java.util.List;
  */
 public interface Disk {
   interface Output extends Closeable {
+    /** One that fails adds nothing that a second try would not overwrite. */
     void append(byte[] bytes) throws IOException;
 
     void sync() throws IOException;
@@ -27,4 +28,9 @@ public interface Disk {
   void rename(String from, String to) throws IOException;
 
   void delete(String name) throws IOException;
+
+  /** It may take as long as the disk does. */
+  default long freeBytes() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,11 +19,13 @@ import java.util.stream.Stream;
 /** A real directory, locked against other users while it is open. */
 public final class FileDisk implements Disk, Closeable {
   private final Path directory;
+  private final FileStore store;
   private final FileChannel lock;
 
   public FileDisk(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     syncDirectory(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
+    store = Files.getFileStore(this.directory);
     lock =
         FileChannel.open(
             directory.resolve("catalog.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -74,6 +77,16 @@ public final class FileDisk implements Disk, Closeable {
   public void delete(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
     syncDirectory(directory);
+  }
+
+  @Override
+  public long freeBytes() {
+    try {
+      return store.getUsableSpace();
+    } catch (IOException _) {
+      // A broken disk is not full, and the next write says what is wrong.
+      return Long.MAX_VALUE;
+    }
   }
 
   private static void syncDirectory(Path path) throws IOException {

@@ -28,16 +28,22 @@ final class PaddedOutput implements Disk.Output {
 
   @Override
   public void append(byte[] bytes) throws IOException {
-    file.write(bytes);
-    end += bytes.length;
-    if (syncedBefore && end > paddedEnd && bytes.length <= SMALL_BYTES) {
-      // Members' logs are alike, and a commit would wait if a majority padded at once.
-      int most = Math.max(LEAST_PADDING, LEAST_APPENDS * bytes.length);
-      int length = ThreadLocalRandom.current().nextInt(most / 2, most);
-      file.write(PADDING, 0, length);
+    long after = end + bytes.length;
+    try {
+      file.write(bytes);
+      if (syncedBefore && after > paddedEnd && bytes.length <= SMALL_BYTES) {
+        // Members' logs are alike, and a commit would wait if a majority padded at once.
+        int most = Math.max(LEAST_PADDING, LEAST_APPENDS * bytes.length);
+        int length = ThreadLocalRandom.current().nextInt(most / 2, most);
+        paddedEnd = after + length;
+        file.write(PADDING, 0, length);
+        file.seek(after);
+      }
+    } catch (IOException failure) {
       file.seek(end);
-      paddedEnd = end + length;
+      throw failure;
     }
+    end = after;
   }
 
   @Override

@@ -19,6 +19,7 @@ import turntable.net.Address;
  * @param out the members that its log has taken out of the voters
  * @param excused those among them that a recovery would not wait for
  * @param storingVote whether its newest term or vote is still on its way to the disk
+ * @param nearlyFull whether its disk is down to its reserve
  */
 public record Standing(
     Address address,
@@ -37,7 +38,8 @@ public record Standing(
     long clockMillis,
     List<Address> out,
     List<Address> excused,
-    boolean storingVote) {
+    boolean storingVote,
+    boolean nearlyFull) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

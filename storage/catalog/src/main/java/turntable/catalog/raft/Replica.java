@@ -32,6 +32,7 @@ import turntable.catalog.protocol.Standing;
 import turntable.catalog.protocol.Standing.Trust;
 import turntable.catalog.raft.Message.Envelope;
 import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.Command;
 import turntable.catalog.state.StateChunk;
 import turntable.catalog.store.Identity;
 import turntable.catalog.store.Operation;
@@ -74,6 +75,7 @@ public final class Replica {
   private final Proposals proposals;
   private final Succession succession;
   private final Attendance attendance;
+  private final DiskSpace space;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
   private @Nullable Replication replication;
@@ -159,6 +161,7 @@ public final class Replica {
     proposals = new Proposals(node, thread, this::review, this::sighting, this::clockMillis);
     succession = new Succession(state, thread, peers, proposals, this::resign);
     attendance = new Attendance(peers, tuning);
+    space = new DiskSpace(thread, disk);
   }
 
   /** The time that a commit would get now. Any thread may ask. */
@@ -328,6 +331,7 @@ public final class Replica {
       answering.stream().filter(each -> each.trust() == Trust.SUSPECT).forEach(this::offerRejoin);
     }
     takeAttendance(others);
+    space.tick(state().totals().tailBytes(), standing(), answering);
     peers.ask(others);
     proposals.machineIs(thread.scheduler().machineLoad());
     review();
@@ -511,7 +515,8 @@ public final class Replica {
         thread.scheduler().wallClockMillis(),
         away.out(),
         away.excused(),
-        store.isStoringVote());
+        store.isStoringVote(),
+        space.isNearlyFull());
   }
 
   /** Read after the state, it covers all that this member has shown of that as leader. */
@@ -547,8 +552,12 @@ public final class Replica {
   }
 
   public CompletableFuture<Reply> submit(int term, Request.Commands batch, boolean hurried) {
-    return proposals.add(
-        term, batch.toBytes(state().edition().version()), batch.list().size(), hurried);
+    int version = state().edition().version();
+    Request.Commands taken =
+        space.refusesRows() && version >= Command.RefuseRows.SINCE_VERSION
+            ? new Request.Commands(batch.list().stream().map(Command::onFullDisks).toList())
+            : batch;
+    return proposals.add(term, taken.toBytes(version), batch.list().size(), hurried);
   }
 
   public void acceptLoss(List<Address> absent) {

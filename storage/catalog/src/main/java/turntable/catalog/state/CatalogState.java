@@ -180,6 +180,13 @@ public final class CatalogState {
           new Result.Ended(write(commit, traces, additions, timeMillis));
       case Command.Resolve(CommitId id) ->
           new Result.Ended(once(id, () -> new Rejected(Reason.CANCELLED, 0)));
+      case Command.RefuseRows(CommitId id, Map<Long, Long> chains) -> {
+        Outcome outcome = once(id, () -> new Rejected(Reason.DISK_FULL, 0));
+        if (outcome instanceof Rejected) {
+          chains.forEach(this::endChain);
+        }
+        yield new Result.Ended(outcome);
+      }
       case Command.Flip plain -> new Result.Ended(once(plain.id(), flip));
       case Command.ForceFlip forced -> new Result.Ended(once(forced.id(), flip));
       case Command.WriteAndFlip both ->
@@ -266,11 +273,13 @@ public final class CatalogState {
       Commit commit, List<LockTrace> traces, List<Addition> additions, long timeMillis) {
     Outcome outcome = once(commit.id(), () -> attempt(commit, traces, additions, timeMillis));
     if (outcome instanceof Rejected) {
-      for (Part part : commit.parts()) {
-        tables.updateIfPresent(part.tableId(), table -> table.withChainEnded(part.chain()));
-      }
+      commit.parts().forEach(part -> endChain(part.tableId(), part.chain()));
     }
     return outcome;
+  }
+
+  private void endChain(long tableId, long chain) {
+    tables.updateIfPresent(tableId, table -> table.withChainEnded(chain));
   }
 
   private Outcome attempt(

@@ -1,6 +1,11 @@
 package turntable.catalog.state;
 
 import java.util.List;
+import turntable.net.codec.Since;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Part;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
@@ -69,6 +74,37 @@ public sealed interface Command {
 
   /** As {@link UseCountedSequence} if a commit could require these. Otherwise it gives Moved. */
   record UseSequenceIf(SequenceRequest request, List<EntryChange> conditions) implements Command {}
+
+  /**
+   * Rejects a commit, unless it has applied already, and ends its chains, which are by table. A
+   * leader logs it in the commit's place.
+   */
+  @Since(RefuseRows.SINCE_VERSION)
+  record RefuseRows(CommitId id, Map<Long, Long> chains) implements Command {
+    public static final int SINCE_VERSION = 7;
+  }
+
+  /** The commit that it carries, if any. */
+  default @Nullable Commit carriedCommit() {
+    return switch (this) {
+      case Write write -> write.commit();
+      case WriteUnderLocks write -> write.commit();
+      case WriteAdding write -> write.commit();
+      case WriteAndFlip write -> write.commit();
+      default -> null;
+    };
+  }
+
+  /** What is logged while the members' disks are nearly full. */
+  default Command onFullDisks() {
+    Commit commit = carriedCommit();
+    if (commit == null || commit.parts().stream().allMatch(Part::storesNoRow)) {
+      return this;
+    }
+    Map<Long, Long> chains = new TreeMap<>();
+    commit.parts().forEach(part -> chains.put(part.tableId(), part.chain()));
+    return new RefuseRows(commit.id(), chains);
+  }
 
   /** What applying a command gave. */
   sealed interface Result {

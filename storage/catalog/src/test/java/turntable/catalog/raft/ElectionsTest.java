@@ -57,6 +57,7 @@ class ElectionsTest {
         0,
         List.of(),
         List.of(),
+        false,
         false);
   }
 }

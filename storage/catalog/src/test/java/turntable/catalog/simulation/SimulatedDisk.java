@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
 
   private final TreeMap<String, File> files = new TreeMap<>();
   private long writesLeft = Long.MAX_VALUE;
+  private long freeBytes = Long.MAX_VALUE;
   private Runnable onSync = () -> {};
 
   public SimulatedDisk copy() {
@@ -79,6 +80,16 @@ public final class SimulatedDisk implements Disk {
   /** Lets this many more writes and syncs succeed. */
   public void failAfter(long writes) {
     writesLeft = writes;
+  }
+
+  /** It changes only what the disk says. */
+  void leaveFree(long bytes) {
+    freeBytes = bytes;
+  }
+
+  @Override
+  public long freeBytes() {
+    return freeBytes;
   }
 
   void onSync(Runnable listener) {

@@ -185,6 +185,10 @@ final class SimulatedMember {
     process.slowSyncsBy(time);
   }
 
+  void setNearlyFull(boolean full) {
+    disk.leaveFree(full ? 10 << 20 : Long.MAX_VALUE);
+  }
+
   void failDiskAfter(int writes) {
     disk.failAfter(writes);
   }

@@ -100,7 +100,7 @@ final class Simulation {
     return simulation.run();
   }
 
-  /** The same while some or all disks take up to three seconds over a sync, for a time. */
+  /** The same while some or all disks take up to three seconds over a sync, or are nearly full. */
   static Report runWithSlowDisks(long seed) {
     Simulation simulation = new Simulation(seed, seed % 2 == 0);
     for (int i = 0; i < 6; i++) {
@@ -115,9 +115,13 @@ final class Simulation {
   private void slowDisks() {
     Duration time = Duration.ofMillis(world.anyOf(List.of(0, 30, 100, 300, 1000, 3000)));
     boolean all = world.oneIn(2);
+    boolean full = world.oneIn(3);
     members.stream()
         .filter(_ -> all || world.oneIn(2))
-        .forEach(member -> member.slowSyncsBy(time));
+        .forEach(member -> {
+          member.slowSyncsBy(time);
+          member.setNearlyFull(full);
+        });
   }
 
   private void handOver() {

@@ -46,8 +46,11 @@ class SimulationTest {
   }
 
   @Test
-  void promisesHoldOnSlowDisks() {
-    runSeeds(Simulation::runWithSlowDisks);
+  void promisesHoldOnSlowAndFullDisks() {
+    Map<String, Long> counts = runSeeds(Simulation::runWithSlowDisks);
+    if (count >= 100) {
+      assertThat(counts).containsKeys("DISK_FULL", "LOSE_DATA", "POWER_LOSS_EVERYWHERE");
+    }
   }
 
   @Test

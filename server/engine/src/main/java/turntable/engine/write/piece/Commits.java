@@ -16,6 +16,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Head;
 import turntable.engineapi.Partnership;
+import turntable.engineapi.CatalogFull;
 import turntable.engineapi.Reply;
 
 /** Sends the commits of one batch, replies to its pieces, and gives its locks back. */
@@ -124,7 +125,7 @@ final class Commits {
       case Outcome.Unknown _ -> new Reply.InDoubt(done);
       case Outcome.Rejected(var reason, var _) ->
           new Reply.Again(
-              reason == Outcome.Reason.NO_ROOM ? Reply.Why.STEP_BY_STEP : Reply.Why.OVERTAKEN);
+              CatalogFull.explains(reason) ? Reply.Why.STEP_BY_STEP : Reply.Why.OVERTAKEN);
     };
   }
 

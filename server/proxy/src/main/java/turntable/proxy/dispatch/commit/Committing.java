@@ -178,7 +178,7 @@ public final class Committing {
     switch (rejected.reason()) {
       case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, LOCKS, CANCELLED, READS -> {}
       case DISTRUSTED -> throw StagedTable.distrusted();
-      case NO_ROOM -> throw CatalogFull.error();
+      case NO_ROOM, DISK_FULL -> throw CatalogFull.error(rejected.reason());
       case FILES ->
           throw RetryBudget.refusal("the transaction's files are older than clean-up allows");
       case NAME_TAKEN -> throw new StalePlanException();
