@@ -27,6 +27,10 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} has under 15% of its disk free."
+      - alert: TurntableOldSnapshot
+        expr: turntable_oldest_snapshot_seconds > 3600
+        annotations:
+          summary: "Session {{ $labels.pid }} keeps its database's old files. Look it up in pg_stat_activity, and end it with pg_terminate_backend."
       - alert: TurntableTailsFilling
         expr: max(turntable_catalog_tail_bytes / turntable_catalog_tail_limit_bytes) > 0.6
         for: 1m

@@ -37,6 +37,7 @@ import turntable.proxy.admin.StatementCheck;
 import turntable.proxy.admin.SubscriptionCommands;
 import turntable.proxy.ddl.upgrade.DefinitionUpgrade;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.FleetDispatcher;
 import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.drift.Quarantines;
@@ -158,7 +159,7 @@ public final class ProxyNode implements AutoCloseable {
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
             subscriptions,
             timer);
-    catalog.join(settings.self(), dispatcher::oldestOpenPosition);
+    catalog.joinHolding(settings.self(), dispatcher.openWork()::oldestPositions);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
     // The first id waits for the catalog, which no statement's deadline allows for.
     ids.next();
@@ -207,6 +208,10 @@ public final class ProxyNode implements AutoCloseable {
 
   public int sessionCount() {
     return services.sessions().count();
+  }
+
+  public OpenWork.Oldest oldestSnapshot() {
+    return services.dispatcher().openWork().oldest();
   }
 
   public Tally.Totals totals() {

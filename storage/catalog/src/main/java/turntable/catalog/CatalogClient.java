@@ -1,5 +1,8 @@
 package turntable.catalog;
 
+import turntable.catalog.api.Horizons;
+import java.util.function.Supplier;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -268,15 +271,15 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
-  public CompletableFuture<Long> advanceHorizon(long position, Deadline deadline) {
+  public CompletableFuture<Horizons> advanceHorizons(long position, Deadline deadline) {
     return link.ask(new Request.OldestOpen(), deadline)
-        .thenCompose(reply ->
-            super.advanceHorizon(
-                Math.min(position, ((Reply.Position) reply).position()), deadline));
+        .thenApply(Reply.Position.class::cast)
+        .thenApply(reply -> Objects.requireNonNullElse(reply.open(), Horizons.allAt(reply.position())))
+        .thenCompose(open -> advanceTo(open.atMost(Horizons.allAt(position)), deadline));
   }
 
   @Override
-  public void join(Member self, LongSupplier oldestOpenPosition) {
+  public void joinHolding(Member self, Supplier<Horizons> open) {
     if (self.role() == Member.Role.PROXY) {
       link.serveSessions();
     }
@@ -284,7 +287,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
       // For nodes that reach this one, and no member of the catalog's majority.
       relay = new Relay(link, heartbeats);
     }
-    heartbeats.join(self, oldestOpenPosition);
+    heartbeats.join(self, open);
   }
 
   /** Tells the leader how long these queues are, so that it does not take load for a limp. */

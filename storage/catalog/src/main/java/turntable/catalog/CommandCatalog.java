@@ -1,5 +1,7 @@
 package turntable.catalog;
 
+import turntable.catalog.api.Horizons;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -90,9 +92,11 @@ abstract class CommandCatalog implements Catalog {
         .thenApply(result -> ((Result.OfSequence) result).reply());
   }
 
-  @Override
-  public CompletableFuture<Long> advanceHorizon(long position, Deadline deadline) {
-    return valueOf(new Command.AdvanceHorizon(position), deadline);
+  CompletableFuture<Horizons> advanceTo(Horizons wanted, Deadline deadline) {
+    return version() < Horizons.SINCE_VERSION
+        ? valueOf(new Command.AdvanceHorizon(wanted.least()), deadline).thenApply(Horizons::allAt)
+        : submit(new Command.AdvanceHorizons(wanted), deadline)
+            .thenApply(result -> ((Result.Reached) result).horizons());
   }
 
   /** Returns the position from which it holds. */

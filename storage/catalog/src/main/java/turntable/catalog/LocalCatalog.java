@@ -1,5 +1,8 @@
 package turntable.catalog;
 
+import turntable.catalog.api.Horizons;
+import java.util.function.Supplier;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashMap;
@@ -28,7 +31,7 @@ import turntable.net.Deadline;
  */
 public class LocalCatalog extends CommandCatalog {
   private final CatalogState state;
-  private final Map<Member, LongSupplier> joined = new LinkedHashMap<>();
+  private final Map<Member, Supplier<Horizons>> joined = new LinkedHashMap<>();
   private volatile Fleet fleet = new Fleet(0, List.of());
 
   public LocalCatalog() {
@@ -99,16 +102,16 @@ public class LocalCatalog extends CommandCatalog {
   }
 
   @Override
-  public synchronized CompletableFuture<Long> advanceHorizon(long position, Deadline deadline) {
-    return super.advanceHorizon(
-        joined.values().stream().mapToLong(LongSupplier::getAsLong).reduce(position, Math::min),
+  public synchronized CompletableFuture<Horizons> advanceHorizons(long position, Deadline deadline) {
+    return advanceTo(
+        joined.values().stream().map(Supplier::get).reduce(Horizons.allAt(position), Horizons::atMost),
         deadline);
   }
 
   @Override
-  public synchronized void join(Member self, LongSupplier oldestOpenPosition) {
+  public synchronized void joinHolding(Member self, Supplier<Horizons> open) {
     leave(self.name());
-    joined.put(self, oldestOpenPosition);
+    joined.put(self, open);
     publishFleet();
   }
 

@@ -77,7 +77,7 @@ public final class TableFiles {
     TableHistory history = new TableHistory(catalog, store);
     return history
         .findLog(tableId, 0, history.position())
-        .map(log -> since(horizon, log))
+        .map(log -> since(Math.max(horizon, log.horizon()), log))
         .orElse(List.of());
   }
 

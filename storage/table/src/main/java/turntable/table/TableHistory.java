@@ -143,7 +143,7 @@ public record TableHistory(Catalog catalog, FileStore store) {
       }
     } catch (BlobException e) {
       // The chain ends where clean-up cut it. A break that is not behind the horizon is a fault.
-      if (checkpoint.position() > horizon()) {
+      if (checkpoint.position() > horizonOf(tableId)) {
         throw e;
       }
     }
@@ -155,6 +155,14 @@ public record TableHistory(Catalog catalog, FileStore store) {
     return Transport.await(catalog.readPoint(new long[0], deadline())).position();
   }
 
+  private long horizonOf(long tableId) {
+    long least = horizon();
+    return findLog(tableId, Long.MAX_VALUE, position())
+        .map(log -> Math.max(least, log.horizon()))
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The least of the databases'. */
   public long horizon() {
     return Transport.await(catalog.advanceHorizon(0, deadline()));
   }

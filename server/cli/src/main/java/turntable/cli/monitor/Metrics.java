@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.CatalogClient;
@@ -107,6 +108,12 @@ public final class Metrics {
         "session_limit",
         "The most clients that this proxy takes.",
         ProxySettings.DEFAULT_MAX_CONNECTIONS);
+    var oldest = proxy.oldestSnapshot();
+    page.values(
+        "oldest_snapshot_seconds",
+        "For how long the oldest snapshot here has held clean-up back, and whose it is.",
+        "pid",
+        Map.of(String.valueOf(oldest.processId()), oldest.age().toSeconds()));
     page.histogram(
         "statement_seconds",
         "How long statements ran, without the commit that follows a Sync message.",

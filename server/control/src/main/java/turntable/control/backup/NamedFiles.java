@@ -22,6 +22,8 @@ final class NamedFiles {
           Command.ForceFlip _,
           Command.Reserve _,
           Command.AdvanceHorizon _,
+          Command.AdvanceHorizons _,
+          Command.RefuseRows _,
           Command.UseSequence _,
           Command.UseCountedSequence _,
           Command.UseSequenceIf _,

@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch;
 
+import turntable.proxy.dispatch.fleet.OpenWork;
+
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +102,8 @@ public interface Dispatcher extends Runner {
   /** The table's retained versions, oldest first, without their changes. */
   List<TableLog.Version> history(long tableId);
 
-  /** For Catalog.join: the oldest position in use, or Long.MAX_VALUE. */
-  long oldestOpenPosition();
+  /** The statements and transactions that clean-up must stay behind. */
+  OpenWork openWork();
 
   /** Whether an engine may still ask here about the locks of a session that has moved away. */
   boolean isForwarding();

@@ -493,8 +493,8 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
-  public long oldestOpenPosition() {
-    return links.open().oldestPosition();
+  public OpenWork openWork() {
+    return links.open();
   }
 
   @Override

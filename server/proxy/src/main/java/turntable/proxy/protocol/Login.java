@@ -1,5 +1,7 @@
 package turntable.proxy.protocol;
 
+import turntable.proxy.dispatch.fleet.OpenWork;
+
 import static java.util.Objects.requireNonNull;
 
 import java.security.SecureRandom;
@@ -197,7 +199,8 @@ public final class Login {
           new Conversation(
               session, resident.connection(), resident.named(), admission, triage, tally);
       opening.accept(conversation);
-      departures.during(resident, conversation::run);
+      ScopedValue.where(OpenWork.HOLDER, new OpenWork.Holder(session.databaseId(), session.processId()))
+          .run(() -> departures.during(resident, conversation::run));
     } finally {
       services.sessions().remove(session, session.roles().authenticated());
       session.close(resident.named()::close);

@@ -1,5 +1,7 @@
 package turntable.catalog.api;
 
+import java.util.function.Supplier;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -118,10 +120,15 @@ public interface Catalog {
   CompletableFuture<Tails> largestTails(int limit, Deadline deadline);
 
   /**
-   * Moves the clean-up horizon toward {@code position}, staying behind every node's oldest open
-   * position, and returns it.
+   * Moves each database's clean-up horizon toward {@code position}, staying behind the work that is
+   * open in it, and returns them.
    */
-  CompletableFuture<Long> advanceHorizon(long position, Deadline deadline);
+  CompletableFuture<Horizons> advanceHorizons(long position, Deadline deadline);
+
+  /** The same, but returns only the least. */
+  default CompletableFuture<Long> advanceHorizon(long position, Deadline deadline) {
+    return advanceHorizons(position, deadline).thenApply(Horizons::least);
+  }
 
   /** Asks each member, so it works without a leader. In one process there are none. */
   default CompletableFuture<CatalogStatus> status(Deadline deadline) {
@@ -130,7 +137,12 @@ public interface Catalog {
   }
 
   /** Starts this node's heartbeats, which carry its oldest open position, or Long.MAX_VALUE. */
-  void join(Member self, LongSupplier oldestOpenPosition);
+  default void join(Member self, LongSupplier oldestOpenPosition) {
+    joinHolding(self, () -> Horizons.allAt(oldestOpenPosition.getAsLong()));
+  }
+
+  /** The same for a node that knows which database each piece of its work reads. */
+  void joinHolding(Member self, Supplier<Horizons> open);
 
   /** The newest fleet heard of. Never blocks. */
   Fleet fleet();

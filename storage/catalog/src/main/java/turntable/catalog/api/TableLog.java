@@ -10,6 +10,7 @@ import java.util.List;
  * @param tail consecutive versions up to the head, starting after the checkpoint or the version
  *     asked for, whichever is later
  * @param tailBytes the size of the whole tail
+ * @param horizon that of the table's database when this was read, or 0 from a release with only one
  */
 public record TableLog(
     TableHead head,
@@ -18,7 +19,8 @@ public record TableLog(
     long checkpointVersion,
     byte[] checkpoint,
     List<Version> tail,
-    long tailBytes) {
+    long tailBytes,
+    long horizon) {
   /** One version of the table. A flip has the operation {@code route} and an empty change. */
   public record Version(
       long version,

@@ -1,5 +1,8 @@
 package turntable.catalog.client;
 
+import turntable.catalog.api.Horizons;
+import java.util.function.Supplier;
+
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
@@ -33,7 +36,7 @@ public final class Heartbeats {
   /** Shorter than a node's patience, so that none turns to a relay whose leader has just failed. */
   private static final Duration IN_TOUCH = Probes.PATIENCE.minus(LeaderLink.TICK);
 
-  private record Joined(Member self, LongSupplier oldestOpenPosition) {}
+  private record Joined(Member self, Supplier<Horizons> open) {}
 
   private final LeaderLink link;
   private final Pulse pulse;
@@ -84,7 +87,7 @@ public final class Heartbeats {
     return pulse.leastRoundTripNanos();
   }
 
-  public synchronized void join(Member self, LongSupplier oldestOpenPosition) {
+  public synchronized void join(Member self, Supplier<Horizons> open) {
     if (joined != null) {
       throw new IllegalStateException(
           "a client speaks for one node, and this one has joined already");
@@ -94,7 +97,22 @@ public final class Heartbeats {
     if (self.role() != Member.Role.CATALOG) {
       link.witness().startsCaching();
     }
-    joined = new Joined(self, oldestOpenPosition);
+    joined = new Joined(self, open);
+  }
+
+  private Request.Beat beatOf(Joined node) {
+    Horizons open = node.open().get();
+    return new Request.Beat(
+        node.self(),
+        open.least(),
+        pulse.travel(),
+        pulse.stalls(),
+        pulse.queueing(),
+        List.copyOf(unreachable),
+        share,
+        link.edition().zoneRulesAt(),
+        link.witness().cached(),
+        open.held().isEmpty() ? null : open);
   }
 
   public void report(LoopQueues queues) {
@@ -165,18 +183,7 @@ public final class Heartbeats {
     }
     Request heartbeat =
         new Request.Heartbeat(
-            node == null
-                ? null
-                : new Request.Beat(
-                    node.self(),
-                    node.oldestOpenPosition().getAsLong(),
-                    pulse.travel(),
-                    pulse.stalls(),
-                    pulse.queueing(),
-                    List.copyOf(unreachable),
-                    share,
-                    link.edition().zoneRulesAt(),
-                    link.witness().cached()),
+            node == null ? null : beatOf(node),
             takeCarried(),
             known.version(),
             forNewLeader(known, view));

@@ -1,5 +1,7 @@
 package turntable.catalog.host;
 
+
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;

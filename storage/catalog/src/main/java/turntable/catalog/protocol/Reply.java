@@ -1,5 +1,7 @@
 package turntable.catalog.protocol;
 
+import turntable.catalog.api.Horizons;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Announcements;
@@ -75,13 +77,17 @@ public sealed interface Reply {
   record Announced(Announcements announcements) implements Reply {}
 
   /** {@code earlier} answers PositionBefore, unless an earlier release does. */
-  record Position(long position, @Nullable Earlier earlier) implements Reply {
+  record Position(long position, @Nullable Earlier earlier, @Nullable Horizons open) implements Reply {
     public Position(long position) {
-      this(position, null);
+      this(position, null, null);
+    }
+
+    public Position(Horizons open) {
+      this(open.least(), null, open);
     }
 
     public Position(Earlier earlier) {
-      this(earlier.position(), earlier);
+      this(earlier.position(), earlier, null);
     }
   }
 

@@ -1,5 +1,7 @@
 package turntable.catalog.protocol;
 
+import turntable.catalog.api.Horizons;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -71,7 +73,8 @@ public sealed interface Request {
    * A sign of life from one node, with how long its last ones travelled, how late they began, and
    * how long work waited meanwhile for the busiest of its network threads. It asks for {@code
    * share} sixteenths of its tables. {@code zoneRulesAt} names the time-zone rules that it uses, or
-   * is 0. Its caches may hold the commits up to {@code cached}.
+   * is 0. Its caches may hold the commits up to {@code cached}. Without {@code open}, its oldest
+   * position holds for every database.
    */
   record Beat(
       Member member,
@@ -82,7 +85,8 @@ public sealed interface Request {
       List<Member> unreachable,
       int share,
       long zoneRulesAt,
-      @Nullable Sighting cached) {}
+      @Nullable Sighting cached,
+      @Nullable Horizons open) {}
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which

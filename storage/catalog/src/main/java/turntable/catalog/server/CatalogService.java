@@ -137,7 +137,7 @@ public final class CatalogService {
                 return new Reply.Position(0);
               }));
       case Request.OldestOpen _ ->
-          completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPosition(term))));
+          completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPositions(term))));
       case Request.Submit submit when !replica.honours(submit.term(), submit.seen()) ->
           completedFuture(UNAVAILABLE);
       case Request.Submit submit ->

@@ -1,5 +1,7 @@
 package turntable.catalog.server;
 
+import turntable.catalog.api.Horizons;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -84,7 +86,7 @@ final class FleetTracker {
   private record Heard(
       Member member,
       long tick,
-      long oldestOpenPosition,
+      Horizons open,
       boolean relayed,
       LimpingNodes.@Nullable Report report) {}
 
@@ -131,7 +133,7 @@ final class FleetTracker {
       boolean relayed =
           known.members().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
       for (Member member : known.members()) {
-        long open = member.role() == Member.Role.PROXY ? 0 : Long.MAX_VALUE;
+        Horizons open = Horizons.allAt(member.role() == Member.Role.PROXY ? 0 : Long.MAX_VALUE);
         if (!silent.containsKey(member.key())
             && alive.putIfAbsent(member.key(), new Heard(member, ticks, open, relayed, null))
                 == null) {
@@ -189,7 +191,7 @@ final class FleetTracker {
             new Heard(
                 member,
                 ticks,
-                beat.oldestOpenPosition(),
+                Objects.requireNonNullElse(beat.open(), Horizons.allAt(beat.oldestOpenPosition())),
                 !via.isEmpty(),
                 new LimpingNodes.Report(beat, via)));
     silent.remove(member.key());
@@ -211,14 +213,11 @@ final class FleetTracker {
   }
 
   /** Zero until a new leader has had time to hear from everyone. */
-  synchronized long oldestOpenPosition(int leaderTerm) {
+  synchronized Horizons oldestOpenPositions(int leaderTerm) {
     enter(leaderTerm);
-    return ticks < SILENCE_TICKS
-        ? 0
-        : Stream.concat(alive.values().stream(), silent.values().stream())
-            .mapToLong(Heard::oldestOpenPosition)
-            .min()
-            .orElse(Long.MAX_VALUE);
+    return Stream.concat(alive.values().stream(), silent.values().stream())
+        .map(Heard::open)
+        .reduce(Horizons.allAt(ticks < SILENCE_TICKS ? 0 : Long.MAX_VALUE), Horizons::atMost);
   }
 
   synchronized void tick(int leaderTerm, Lag toMajority) {

@@ -1,6 +1,9 @@
 package turntable.catalog.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import turntable.catalog.api.Horizons;
+import java.util.function.LongFunction;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -66,7 +69,7 @@ public final class CatalogState {
   private final RecentAnnouncements announcements = new RecentAnnouncements();
   private final Map<Reason, Long> rejections = new EnumMap<>(Reason.class);
   private long position;
-  private long horizon;
+  private Horizons horizons;
   private byte[] zoneRules = new byte[0];
   private volatile Edition edition = Edition.NONE;
   private StateChunk.@Nullable LongMemory longMemory;
@@ -88,7 +91,7 @@ public final class CatalogState {
     counters = new TreeMap<>(header.counters());
     rejections.putAll(header.rejections());
     position = header.position();
-    horizon = header.horizon();
+    horizons = Horizons.allAt(header.horizon());
     for (StateChunk chunk : snapshot) {
       switch (chunk) {
         case StateChunk.Header _, StateChunk.Absent _ -> {}
@@ -101,6 +104,7 @@ public final class CatalogState {
           edition = inForce.edition();
           zoneRules = inForce.zoneRules();
         }
+        case StateChunk.HorizonsApart apart -> horizons = horizons.atLeast(apart.horizons());
         case StateChunk.LastAnnounced last -> announcements.restore(last);
         case StateChunk.LongMemory memory -> lengthenMemory(memory);
         case StateChunk.EntryRun run -> run.entries().forEach(entries::restore);
@@ -226,15 +230,41 @@ public final class CatalogState {
         lengthenMemory(new StateChunk.LongMemory(ids.oldestUsable(position)));
         yield new Result.Value(position);
       }
-      case Command.AdvanceHorizon(long wanted) -> {
-        if (wanted > horizon) {
-          horizon = Math.clamp(wanted, horizon, position - 1);
-          sequences.forgetDroppedBefore(horizon);
-          past.forgetBefore(horizon);
-        }
-        yield new Result.Value(horizon);
-      }
+      case Command.AdvanceHorizon(long wanted) ->
+          new Result.Value(advanceTo(Horizons.allAt(wanted)).least());
+      case Command.AdvanceHorizons(Horizons wanted) -> new Result.Reached(advanceTo(wanted));
     };
+  }
+
+  private Horizons advanceTo(Horizons wanted) {
+    long before = horizons.least();
+    horizons = horizons.atLeast(wanted.atMost(Horizons.allAt(position - 1)));
+    long least = horizons.least();
+    if (least > before) {
+      sequences.forgetDroppedBefore(least);
+      past.forgetBefore(least);
+    }
+    return horizons;
+  }
+
+  private long horizonOf(long tableId) {
+    return horizonOf(tableId, horizons, entries::get);
+  }
+
+  /** A table that no entry shows, as one that is being made, may be in any database. */
+  private static long horizonOf(long tableId, Horizons among, LongFunction<@Nullable Entry> byId) {
+    if (among.held().isEmpty()) {
+      return among.rest();
+    }
+    Entry table = byId.apply(tableId);
+    Entry schema = table == null ? null : byId.apply(table.name().parent());
+    return schema != null && schema.kind() == Entry.Kind.SCHEMA
+        ? among.of(schema.name().parent())
+        : among.least();
+  }
+
+  private synchronized Optional<Entry> entryById(long id) {
+    return Optional.ofNullable(entries.get(id));
   }
 
   private void lengthenMemory(StateChunk.LongMemory memory) {
@@ -391,7 +421,7 @@ public final class CatalogState {
       // Two parts for one table would not be checked against each other.
       Reason reason =
           seen == null || seen.add(part.tableId())
-              ? tables.check(part, additions, table, horizon, room)
+              ? tables.check(part, additions, table, horizonOf(part.tableId()), room)
               : Reason.ORDER;
       if (reason != null) {
         return new Rejected(reason, part.tableId());
@@ -459,7 +489,7 @@ public final class CatalogState {
       return false;
     }
     if (Arrays.equals(table.checkpoint(), swap.expected())
-        && swap.oldestFilePosition() >= horizon
+        && swap.oldestFilePosition() >= horizonOf(swap.tableId())
         && swap.version() >= table.checkpointVersion()
         && swap.version() <= table.head().version()) {
       tables.put(table.withCheckpoint(swap.version(), swap.checkpoint()));
@@ -534,8 +564,7 @@ public final class CatalogState {
   public synchronized Optional<TableLog> tableLog(long tableId, long afterVersion) {
     return Optional.ofNullable(tables.get(tableId))
         .map(table ->
-            table.logAt(
-                position, Objects.requireNonNull(entries.get(tableId)).definition(), afterVersion));
+table.logAt(position, Objects.requireNonNull(entries.get(tableId)).definition(), afterVersion, horizonOf(tableId)));
   }
 
   public synchronized Announcements announcementsAfter(long after) {
@@ -561,10 +590,15 @@ public final class CatalogState {
 
   public Optional<TableLog> formerLog(long tableId, long at) {
     Supplier<Optional<Past.FormerTable>> found;
+    LongFunction<Optional<Entry>> replaced;
+    Horizons now;
     synchronized (this) {
       found = past.tableAfter(tableId, at);
+      replaced = past.entriesById();
+      now = horizons;
     }
-    return found.get().map(former -> former.table().logAt(former.until() - 1, new byte[0], 0));
+    LongFunction<@Nullable Entry> byId = id -> entryById(id).or(() -> replaced.apply(id)).orElse(null);
+    return found.get().map(former -> former.table().logAt(former.until() - 1, new byte[0], 0, horizonOf(tableId, now, byId)));
   }
 
   public Tails largestTails(int limit) {
@@ -587,7 +621,7 @@ public final class CatalogState {
 
   public synchronized Totals totals() {
     return new Totals(
-        position, horizon, tables.size(), tables.tailBytes(), new EnumMap<>(rejections));
+        position, horizons.least(), tables.size(), tables.tailBytes(), new EnumMap<>(rejections));
   }
 
   public List<StateChunk> snapshot() {
@@ -600,7 +634,7 @@ public final class CatalogState {
         new StateChunk.Header(
             position,
             entries.definitionsAt(),
-            horizon,
+            horizons.least(),
             new TreeMap<>(counters),
             new EnumMap<>(rejections)));
     if (longMemory != null) {
@@ -611,6 +645,9 @@ public final class CatalogState {
     }
     if (room != null) {
       chunks.add(new StateChunk.Bounds(room));
+    }
+    if (!horizons.held().isEmpty()) {
+      chunks.add(new StateChunk.HorizonsApart(horizons));
     }
     announcements.last().ifPresent(chunks::add);
     StateCopy copy = new StateCopy(chunks);

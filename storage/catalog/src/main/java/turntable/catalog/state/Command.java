@@ -1,5 +1,7 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.Horizons;
+
 import java.util.List;
 import turntable.net.codec.Since;
 import java.util.Map;
@@ -84,6 +86,9 @@ public sealed interface Command {
     public static final int SINCE_VERSION = 7;
   }
 
+  @Since(Horizons.SINCE_VERSION)
+  record AdvanceHorizons(Horizons wanted) implements Command {}
+
   /** The commit that it carries, if any. */
   default @Nullable Commit carriedCommit() {
     return switch (this) {
@@ -118,5 +123,8 @@ public sealed interface Command {
     record Invalid(String why) implements Result {}
 
     record OfSequence(SequenceReply reply) implements Result {}
+
+    @Since(Horizons.SINCE_VERSION)
+    record Reached(Horizons horizons) implements Result {}
   }
 }

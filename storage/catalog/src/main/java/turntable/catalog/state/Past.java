@@ -1,5 +1,7 @@
 package turntable.catalog.state;
 
+import java.util.function.LongFunction;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -105,7 +107,7 @@ public final class Past {
     temporary.forgetBefore(position);
   }
 
-  // What the next four return may be asked without the state's lock.
+  // What the next five return may be asked without the state's lock.
 
   Supplier<Earlier> find(long millis, long newest, long nowMillis) {
     Stream<Tick> ticks = Stream.concat(timeline.all(), Stream.of(new Tick(newestMillis, newest)));
@@ -142,6 +144,16 @@ public final class Past {
             .flatMap(List::stream)
             .filter(each -> each.table().head().id() == tableId && position < each.until())
             .min(Comparator.comparingLong(FormerTable::until));
+  }
+
+  LongFunction<Optional<Entry>> entriesById() {
+    List<List<FormerEntry>> runs = runsOf(lasting.entries, temporary.entries);
+    return id ->
+        runs.stream()
+            .flatMap(List::stream)
+            .map(FormerEntry::entry)
+            .filter(entry -> entry.id() == id)
+            .findFirst();
   }
 
   private static <T> List<List<T>> runsOf(RunQueue<T> first, RunQueue<T> second) {

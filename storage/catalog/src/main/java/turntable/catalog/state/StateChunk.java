@@ -1,5 +1,7 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.Horizons;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,7 @@ public sealed interface StateChunk {
 
   record TableRun(List<TableState> tables) implements StateChunk {
     public List<TableLog> logsAt(long position) {
-      return tables.stream().map(table -> table.logAt(position, new byte[0], 0)).toList();
+      return tables.stream().map(table -> table.logAt(position, new byte[0], 0, 0)).toList();
     }
   }
 
@@ -92,6 +94,10 @@ public sealed interface StateChunk {
   /** Only in a member's own snapshots, while a member is out. It is no part of the state. */
   @Since(Absences.SINCE_VERSION)
   record Absent(Absences absences) implements StateChunk {}
+
+  /** Only while some database is held back. The header has the least of them. */
+  @Since(Horizons.SINCE_VERSION)
+  record HorizonsApart(Horizons horizons) implements StateChunk {}
 
   /** This, in pieces that are quick to send, unless one element alone is larger. */
   default List<StateChunk> cut() {

@@ -132,7 +132,7 @@ record TableState(
     return checkpointVersion + count;
   }
 
-  TableLog logAt(long position, byte[] definition, long afterVersion) {
+  TableLog logAt(long position, byte[] definition, long afterVersion, long horizon) {
     return new TableLog(
         head,
         position,
@@ -140,7 +140,7 @@ record TableState(
         checkpointVersion,
         checkpoint,
         tailAfter(afterVersion),
-        tailBytes);
+        tailBytes, horizon);
   }
 
   List<Version> tailAfter(long version) {

@@ -1,5 +1,7 @@
 package turntable.catalog.host;
 
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -40,7 +40,7 @@ class FleetTrackerTest {
 
   private static Request.Beat beat(Sighting cached) {
     return new Request.Beat(
-        NODE, 0, Lag.NONE, Lag.NONE, Lag.NONE, List.of(), Fleet.SETTLED, 0, cached);
+        NODE, 0, Lag.NONE, Lag.NONE, Lag.NONE, List.of(), Fleet.SETTLED, 0, cached, null);
   }
 
   @Test

@@ -60,7 +60,7 @@ class LimpingNodesTest {
                           number == 4 ? missedByProxy : List.of(),
                           aside.contains(number) ? 0 : Fleet.WHOLE_SHARE,
                           0,
-                          null),
+                          null, null),
                       number < 8 ? "" : "n7"))
               .toList());
     }
@@ -212,7 +212,7 @@ class LimpingNodesTest {
   private static LimpingNodes.Report report(Member member, Lag travel, String via) {
     return new LimpingNodes.Report(
         new Request.Beat(
-            member, 0, travel, Lag.NONE, Lag.NONE, List.of(), Fleet.WHOLE_SHARE, 0, null),
+            member, 0, travel, Lag.NONE, Lag.NONE, List.of(), Fleet.WHOLE_SHARE, 0, null, null),
         via);
   }
 

@@ -1,5 +1,7 @@
 package turntable.table.upkeep;
 
+import java.util.function.LongUnaryOperator;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +33,7 @@ public record Lease(List<Run> runs, List<FileName> files) {
   }
 
   /** Deletes the leases that have ended, and returns the others by table. */
-  static Map<Long, List<FileName>> inForce(BlobStore blobs, long horizon) {
+  static Map<Long, List<FileName>> inForce(BlobStore blobs, LongUnaryOperator horizonOfTable) {
     Map<Long, List<FileName>> leases = new HashMap<>();
     for (List<String> names = blobs.list(PREFIX, NAMES_PER_LISTING);
         !names.isEmpty();
@@ -41,7 +43,7 @@ public record Lease(List<Run> runs, List<FileName> files) {
           return leases;
         }
         FileName lease = FileName.parse(name.substring(PREFIX.length()));
-        if (lease != null && lease.position() < horizon) {
+        if (lease != null && lease.position() < horizonOfTable.applyAsLong(lease.tableId())) {
           blobs.delete(name);
         } else if (lease != null) {
           leases.computeIfAbsent(lease.tableId(), _ -> new ArrayList<>()).add(lease);

@@ -128,7 +128,9 @@ public final class TableCheck {
       for (Optional<TableLog> log = history.formerLog(tableId, horizon);
           log.isPresent();
           log = history.formerLog(tableId, log.get().position() + 1)) {
-        checkFiles(log.get(), horizon, null);
+        if (log.get().position() >= log.get().horizon()) {
+          checkFiles(log.get(), horizon, null);
+        }
       }
     }
 
@@ -141,7 +143,7 @@ public final class TableCheck {
     }
 
     private void checkFiles(TableLog log, long horizon, @Nullable Schema schema) {
-      Reachable reachable = new Reachable(store, log, horizon);
+      Reachable reachable = new Reachable(store, log, Math.max(horizon, log.horizon()));
       for (History each : reachable.histories()) {
         seen.add(each.file());
         attempt(

@@ -1,5 +1,7 @@
 package turntable.table.upkeep;
 
+import turntable.catalog.api.Horizons;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -28,12 +30,13 @@ import turntable.table.format.FileName;
 
 /**
  * Deletes old snapshots, dropped tables and files that no commit came to name, only ever behind the
- * catalog's horizon. One thread uses it.
+ * horizon of their database. One thread uses it.
  */
 public final class TableCleanUp {
   /**
    * What a sweep did. A table is skipped when its metadata cannot be read.
    *
+   * @param horizon the least of the databases'
    * @param untidy tables that would free space or need fewer runs after a flush
    */
   public record Swept(
@@ -92,17 +95,17 @@ public final class TableCleanUp {
    * behind it.
    */
   public Swept sweep(long position) {
-    long horizon =
-        Transport.await(history.catalog().advanceHorizon(position, TableHistory.deadline()));
+    Horizons horizons =
+        Transport.await(history.catalog().advanceHorizons(position, TableHistory.deadline()));
     // From here on no commit can add a file from behind the horizon, so what is garbage stays so.
-    Sweep sweep = new Sweep(horizon, history.position());
+    Sweep sweep = new Sweep(horizons, history.position());
     List<FileName> old = new ArrayList<>();
     for (List<String> names = blobs.list(FileName.PREFIX, NAMES_PER_LISTING);
         !names.isEmpty();
         names = blobs.list(names.getLast(), NAMES_PER_LISTING)) {
       for (String name : names) {
         FileName file = FileName.parse(name);
-        if (file != null && file.position() < horizon) {
+        if (file != null && file.position() < horizons.rest()) {
           if (!old.isEmpty() && old.getFirst().tableId() != file.tableId()) {
             sweep.table(old);
             old.clear();
@@ -120,21 +123,25 @@ public final class TableCleanUp {
     sweep.deleteGarbage();
     goneBy = sweep.gone;
     return new Swept(
-        horizon, sweep.deleted, sweep.seen - sweep.deleted, sweep.skipped, sweep.untidy);
+        horizons.least(), sweep.deleted, sweep.seen - sweep.deleted, sweep.skipped, sweep.untidy);
   }
 
   private final class Sweep {
-    private final long horizon;
+    private final Horizons horizons;
     private final long position;
     private final Map<Long, Long> gone = new HashMap<>();
     private final List<Long> untidy = new ArrayList<>();
     private final List<FileName> garbage = new ArrayList<>();
+
+    /** For each table with files in {@code garbage}. */
+    private final Map<Long, Long> horizonByTable = new HashMap<>();
+
     private long seen;
     private long deleted;
     private int skipped;
 
-    Sweep(long horizon, long position) {
-      this.horizon = horizon;
+    Sweep(Horizons horizons, long position) {
+      this.horizons = horizons;
       this.position = position;
     }
 
@@ -143,15 +150,27 @@ public final class TableCleanUp {
       seen += files.size();
       try {
         Optional<TableLog> log = history.findLog(tableId, 0, position);
-        if (log.isEmpty() && mayHaveReaders(tableId)) {
+        long horizon = horizonOf(tableId, log);
+        if (log.isEmpty() && mayHaveReaders(tableId, horizon)) {
           return;
         }
         log.filter(Upkeep::isUntidy).ifPresent(_ -> untidy.add(tableId));
-        Set<FileName> needed = log.map(this::needed).orElse(Set.of());
-        files.stream().filter(file -> !needed.contains(file)).forEach(garbage::add);
+        Set<FileName> needed = log.map(each -> needed(each, horizon)).orElse(Set.of());
+        horizonByTable.put(tableId, horizon);
+        files.stream()
+            .filter(file -> file.position() < horizon && !needed.contains(file))
+            .forEach(garbage::add);
       } catch (BlobException | SqlException e) {
         skip(tableId, e);
       }
+    }
+
+    private long horizonOf(long tableId, Optional<TableLog> log) {
+      if (horizons.held().isEmpty()) {
+        return horizons.rest();
+      }
+      long own = log.or(() -> history.formerLog(tableId, 0)).map(TableLog::horizon).orElse(0L);
+      return Math.clamp(own, horizons.least(), horizons.rest());
     }
 
     /** The members are asked, and the leases listed, after the files were found to be garbage. */
@@ -161,7 +180,7 @@ public final class TableCleanUp {
       }
       long kept = absent.keptThrough();
       garbage.removeIf(file -> file.position() <= kept);
-      Map<Long, List<FileName>> leases = Lease.inForce(blobs, horizon);
+      Map<Long, List<FileName>> leases = Lease.inForce(blobs, id -> horizonByTable.getOrDefault(id, horizons.least()));
       garbage.stream()
           .collect(Collectors.groupingBy(FileName::tableId))
           .forEach((tableId, files) -> {
@@ -178,6 +197,7 @@ public final class TableCleanUp {
             }
           });
       garbage.clear();
+      horizonByTable.clear();
     }
 
     private FileName delete(FileName file) {
@@ -194,25 +214,25 @@ public final class TableCleanUp {
      * A statement that started before the drop may be reading still, until the horizon passes the
      * drop.
      */
-    private boolean mayHaveReaders(long tableId) {
+    private boolean mayHaveReaders(long tableId, long horizon) {
       Long known = goneBy.get(tableId);
       long dropped = known != null ? known : history.position();
       gone.put(tableId, dropped);
       return dropped > horizon;
     }
 
-    private Set<FileName> needed(TableLog log) {
-      Set<FileName> files = reachable(log);
+    private Set<FileName> needed(TableLog log, long horizon) {
+      Set<FileName> files = reachable(log, horizon);
       // A read of the past needs files that still have the columns of then.
       for (long from = horizon; from < log.head().definedAt(); ) {
         Optional<TableLog> former = history.formerLog(log.head().id(), from);
-        former.map(this::reachable).ifPresent(files::addAll);
+        former.map(each -> reachable(each, horizon)).ifPresent(files::addAll);
         from = former.map(each -> each.position() + 1).orElse(Long.MAX_VALUE);
       }
       return files;
     }
 
-    private Set<FileName> reachable(TableLog log) {
+    private Set<FileName> reachable(TableLog log, long horizon) {
       return new Reachable(history.store(), log, horizon).files(history.store());
     }
   }

@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch.fleet;
 
+import turntable.catalog.api.Horizons;
+
 import turntable.engineapi.Reply;
 import turntable.net.RpcException;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -14,8 +16,8 @@ final class MissingFile {
 
   static Reply explain(Links links, Reply.Failed failed, long owner, RetryBudget budget) {
     try {
-      long horizon = Overdue.await(links.catalog().advanceHorizon(0, budget.deadline()));
-      return horizon > links.open().positionOf(owner)
+      Horizons horizons = Overdue.await(links.catalog().advanceHorizons(0, budget.deadline()));
+      return links.open().isPassedBy(horizons, owner)
           ? Reply.Failed.of(RetryBudget.refusal("clean-up has passed the snapshot"))
           : failed;
     } catch (RpcException _) {

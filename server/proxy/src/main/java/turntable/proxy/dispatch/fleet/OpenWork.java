@@ -1,5 +1,9 @@
 package turntable.proxy.dispatch.fleet;
 
+import java.util.Comparator;
+import java.time.Duration;
+import turntable.catalog.api.Horizons;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,7 +34,17 @@ public final class OpenWork {
       Method.of("proxy.withoutSnapshot", long[].class, long[].class);
 
   /** {@code budget} is that of the statements of an owner that may hold locks. */
-  private record Open(long position, @Nullable RetryBudget budget) {}
+  private record Open(
+      long position, @Nullable RetryBudget budget, @Nullable Holder holder, long sinceNanos) {}
+
+  /** A session, which reads the tables of one database. */
+  public record Holder(long databaseId, int processId) {}
+
+  /** Work that is opened without one holds back every database. */
+  public static final ScopedValue<Holder> HOLDER = ScopedValue.newInstance();
+
+  /** {@code processId} is 0 for the proxy's own work, and if there is none. */
+  public record Oldest(int processId, Duration age) {}
 
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Long, Supplies> supplies = new ConcurrentHashMap<>();
@@ -104,7 +118,7 @@ public final class OpenWork {
   public void open(long owner, long position, @Nullable RetryBudget budget) {
     open.merge(
         owner,
-        new Open(position, budget),
+        new Open(position, budget, HOLDER.isBound() ? HOLDER.get() : null, System.nanoTime()),
         (one, other) -> one.position() <= other.position() ? one : other);
   }
 
@@ -121,13 +135,37 @@ public final class OpenWork {
     }
   }
 
-  long positionOf(long owner) {
+  boolean isPassedBy(Horizons horizons, long owner) {
     Open work = open.get(owner);
-    return work == null ? Long.MAX_VALUE : work.position();
+    return work != null
+        && work.position()
+            < (work.holder() == null ? horizons.rest() : horizons.of(work.holder().databaseId()));
   }
 
-  public long oldestPosition() {
-    return open.values().stream().mapToLong(Open::position).min().orElse(Long.MAX_VALUE);
+  public Horizons oldestPositions() {
+    long rest = Long.MAX_VALUE;
+    Map<Long, Long> held = new HashMap<>();
+    for (Open work : open.values()) {
+      if (work.holder() == null) {
+        rest = Math.min(rest, work.position());
+      } else {
+        held.merge(work.holder().databaseId(), work.position(), Math::min);
+      }
+    }
+    return new Horizons(rest, held);
+  }
+
+  /** The work that has held clean-up back for longest. */
+  public Oldest oldest() {
+    long now = System.nanoTime();
+    return open.values().stream()
+        .filter(work -> work.position() != Long.MAX_VALUE)
+        .map(work ->
+            new Oldest(
+                work.holder() == null ? 0 : work.holder().processId(),
+                Duration.ofNanos(Math.max(0, now - work.sinceNanos()))))
+        .max(Comparator.comparing(Oldest::age))
+.orElse(new Oldest(0, Duration.ZERO));
   }
 
   /** The listener runs on a network thread. */
