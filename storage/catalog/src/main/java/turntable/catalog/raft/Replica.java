@@ -557,7 +557,15 @@ public final class Replica {
         space.refusesRows() && version >= Command.RefuseRows.SINCE_VERSION
             ? new Request.Commands(batch.list().stream().map(Command::onFullDisks).toList())
             : batch;
-    return proposals.add(term, taken.toBytes(version), batch.list().size(), hurried);
+    byte[] bytes;
+    try {
+      bytes = taken.toBytes(version);
+    } catch (IllegalStateException tooNew) {
+      // A new or a deposed leader may not have applied the rise that the sender has heard of.
+      LOG.warn("{} turns commands away: {}", self, tooNew.getMessage());
+      return CompletableFuture.completedFuture(new Reply.Unavailable());
+    }
+    return proposals.add(term, bytes, batch.list().size(), hurried);
   }
 
   public void acceptLoss(List<Address> absent) {
