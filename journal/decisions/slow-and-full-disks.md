@@ -26,7 +26,7 @@ On real processes, on three shared cores, with one reader and four payers for 20
 
 The Spin models make a vote, and a copy of the log, one step with its sync. That still holds for all that another node can act on, so they are unchanged.
 
-- **A sign of life** is an `Appended` of index 0 and flow 0. Every release's leader resets its count of silence, and drops the rest as older than its search. Silence only decides when a leader steps down. It never confirms a read or a commit, and no lease rests on it. So it does not matter that its term may be unsynced, or its sender suspect.
+- **A sign of life** is an `Appended` of index 0 and flow 0. Every release's leader resets its count of silence, and drops the rest as older than its search. Silence only decides when a leader steps down, and whom it takes out of the voters, where any choice is safe. It never confirms a read or a commit, and no lease rests on it. So it does not matter that its term may be unsynced, or its sender suspect.
 - **An unsynced vote** is known to no other member. If a crash loses it, it was never cast. A candidate asks only once its own vote is synced, so no term has a leader who could forget it. A lone member leads at once, but serves only after its first entry, which follows the vote in the same log.
 - **An answer to an append** waits for all that the log holds, which includes its term.
 - **A read confirmation** says that the member is trusted and knows no later term. The term in memory is never lower than the one on disk, or than any in which the member has voted or answered. So an unsynced term can only refuse a read. After a crash the member is suspect, and confirms nothing.
@@ -34,9 +34,10 @@ The Spin models make a vote, and a copy of the log, one step with its sync. That
 
 The simulation draws syncs of up to 3 s on some or all members, beside its other faults. A sync on the member's thread there holds up the whole process.
 
-### What is given up
+### A leader that hears a majority and cannot commit
 
-Of five members, one's disk hangs and two are cut off from the leader alone. The leader hears a majority, stays, and cannot commit. Before, it stepped down, and the other three could go on. Now reads go on and commits wait.
+Of five members, one's disk hangs and two are cut off from the leader alone. With signs of life the leader stayed, and commits waited for good, although the other three could go on.
+The leader cannot tell this from two dead members, where stepping down would only end the reads. A follower can, so after a second of it `StrandedLeader` has it move to the next term. Any member may do that at any time.
 
 ## Full disks
 

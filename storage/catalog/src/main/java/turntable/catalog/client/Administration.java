@@ -147,7 +147,7 @@ public final class Administration {
     if (member.trust() != Trust.TRUSTED) {
       return member.whole() ? CatalogStatus.Health.SUSPECT : CatalogStatus.Health.LOST_DISK;
     }
-    if (member.syncNanos() > TimeLimits.SILENCE.toNanos()) {
+    if (member.isStuck()) {
       return CatalogStatus.Health.STUCK;
     }
     return absences.isOut(member.address())

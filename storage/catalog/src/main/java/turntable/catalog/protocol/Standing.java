@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Origin;
 import turntable.catalog.api.Sighting;
 import turntable.net.Address;
+import turntable.net.TimeLimits;
 
 /**
  * What a member says of itself.
@@ -53,6 +54,10 @@ public record Standing(
   /** Whether it counts toward a majority, as far as it knows. */
   public boolean counts() {
     return trust == Trust.TRUSTED && !out.contains(address);
+  }
+
+  public boolean isStuck() {
+    return syncNanos > TimeLimits.SILENCE.toNanos();
   }
 
   public boolean leads() {

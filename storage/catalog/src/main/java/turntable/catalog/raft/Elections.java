@@ -57,6 +57,7 @@ final class Elections {
   private final Witnesses witnesses;
   private final LoggedAbsences absences;
   private final RandomGenerator random;
+  private final StrandedLeader stranded = new StrandedLeader();
   private long ticks;
   private long nextAttemptTick;
   private int candidateTerm;
@@ -89,6 +90,11 @@ final class Elections {
   void tick(Standing self, List<Standing> others) {
     ticks++;
     clock.advance(1);
+    if (stranded.isDue(self, others)) {
+      LOG.warn("{} leaves its leader, which cannot commit without a stuck disk", self.address());
+      // The leader steps down when it hears of this term.
+      node.toFollower(state.term() + 1);
+    }
     if (state.role() == RaftRole.LEADER && !mayLead()) {
       node.toFollower(state.term());
     } else if (state.role() == RaftRole.LEADER) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import turntable.catalog.CatalogClient;
@@ -22,12 +24,13 @@ class SlowDisksTest {
 
   private final List<String> crashes = new ArrayList<>();
   private World world;
+  private SimulatedNetwork network;
   private List<SimulatedMember> members;
   private CatalogClient client;
 
   private void start(int size, long seed) {
     world = new World(seed);
-    SimulatedNetwork network = new SimulatedNetwork(world, 200_000);
+    network = new SimulatedNetwork(world, 200_000);
     List<Address> seeds = Simulation.addresses("member", size);
     members =
         seeds.stream()
@@ -97,6 +100,39 @@ class SlowDisksTest {
     CompletableFuture<Long> write = client.reserve(1, 1, NEVER);
     world.runFor(Duration.ofMillis(10L * millis));
     assertThat(write).as("%s", members).isCompleted();
+  }
+
+  @Test
+  void aLeaderThatNeedsAHungDiskIsReplacedIfTheOthersNeedNone() {
+    for (long seed = 0; seed < 10; seed++) {
+      start(5, seed);
+      List<SimulatedMember> followers = followersWithOneHung((int) seed);
+      followers.subList(1, 3).forEach(each -> network.separate(leader().address, each.address));
+      CompletableFuture<Long> write = client.reserve(1, 1, NEVER);
+      world.runFor(Duration.ofSeconds(6));
+      assertThat(write).as("seed %d: %s", seed, members).isCompleted();
+    }
+  }
+
+  @Test
+  void itStaysAndServesReadsIfTheOthersAreDead() {
+    start(5, 1);
+    followersWithOneHung(0).subList(1, 3).forEach(each -> each.process().kill());
+    CompletableFuture<Long> write = client.reserve(1, 1, NEVER);
+    world.runFor(Duration.ofSeconds(20));
+    CompletableFuture<?> read = client.readPoint(new long[0], NEVER);
+    world.runFor(STEP);
+    assertThat(read).isCompleted();
+    assertThat(write).isNotDone();
+  }
+
+  /** The hung one comes first. */
+  private List<SimulatedMember> followersWithOneHung(int rotation) {
+    List<SimulatedMember> followers = new ArrayList<>(members);
+    followers.remove(leader());
+    Collections.rotate(followers, rotation);
+    followers.getFirst().slowSyncsBy(Duration.ofHours(1));
+    return followers;
   }
 
   private SimulatedMember leader() {
