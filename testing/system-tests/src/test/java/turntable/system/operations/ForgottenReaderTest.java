@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,9 +77,7 @@ class ForgottenReaderTest {
     rewrite(beside, held);
     rewrite(elsewhere, free);
 
-    sweep();
-    assertThat(filesThrough(snapshot, free.rewritten())).isEmpty();
-    assertThat(filesThrough(Long.MAX_VALUE, free.dropped())).isEmpty();
+    sweepUntilFreed(free, snapshot);
     assertThat(filesThrough(snapshot, held.rewritten())).isNotEmpty();
     assertThat(filesThrough(snapshot, held.dropped())).isNotEmpty();
     assertThat(takesFileOf(snapshot, free.rewritten())).as("clean-up may have taken it").isFalse();
@@ -92,10 +91,7 @@ class ForgottenReaderTest {
     reader.must("INSERT INTO copy SELECT * FROM t");
     sweep();
     reader.must("COMMIT");
-    Thread.sleep(500);
-    sweep();
-    assertThat(filesThrough(snapshot, held.rewritten())).isEmpty();
-    assertThat(filesThrough(Long.MAX_VALUE, held.dropped())).isEmpty();
+    sweepUntilFreed(held, snapshot);
     assertThat(beside.run("SELECT sum(n) FROM copy")).isEqualTo("60000");
     assertThat(elsewhere.run("SELECT sum(n) FROM t")).isEqualTo("180000");
     assertThat(new TableCheck(catalog, store).checkAll().problems()).isEmpty();
@@ -127,6 +123,19 @@ class ForgottenReaderTest {
     try (TailFlusher flusher = new TailFlusher(catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES)) {
       flusher.flush(List.of(table));
     }
+  }
+
+  /** The proxy's own work comes and goes, and holds every database back meanwhile. */
+  private void sweepUntilFreed(Tables tables, long snapshot) throws InterruptedException {
+    List<FileName> left = new ArrayList<>();
+    int rounds = 0;
+    do {
+      sweep();
+      left.clear();
+      left.addAll(filesThrough(snapshot, tables.rewritten()));
+      left.addAll(filesThrough(Long.MAX_VALUE, tables.dropped()));
+    } while (!left.isEmpty() && ++rounds < 20);
+    assertThat(left).isEmpty();
   }
 
   /** The first sweep only notices a drop. */
