@@ -1,8 +1,5 @@
 package turntable.catalog;
 
-import turntable.catalog.api.Horizons;
-import java.util.function.Supplier;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Announcements;
 import turntable.catalog.api.CatalogStatus;
@@ -19,6 +16,7 @@ import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Notice;
@@ -274,7 +272,8 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   public CompletableFuture<Horizons> advanceHorizons(long position, Deadline deadline) {
     return link.ask(new Request.OldestOpen(), deadline)
         .thenApply(Reply.Position.class::cast)
-        .thenApply(reply -> Objects.requireNonNullElse(reply.open(), Horizons.allAt(reply.position())))
+        .thenApply(
+            reply -> Objects.requireNonNullElse(reply.open(), Horizons.allAt(reply.position())))
         .thenCompose(open -> advanceTo(open.atMost(Horizons.allAt(position)), deadline));
   }
 

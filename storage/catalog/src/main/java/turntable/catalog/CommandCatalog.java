@@ -1,7 +1,5 @@
 package turntable.catalog;
 
-import turntable.catalog.api.Horizons;
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -10,6 +8,7 @@ import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;

@@ -1,8 +1,5 @@
 package turntable.catalog;
 
-import turntable.catalog.api.Horizons;
-import java.util.function.Supplier;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashMap;
@@ -10,12 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import turntable.catalog.api.Announcements;
 import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
@@ -102,9 +100,12 @@ public class LocalCatalog extends CommandCatalog {
   }
 
   @Override
-  public synchronized CompletableFuture<Horizons> advanceHorizons(long position, Deadline deadline) {
+  public synchronized CompletableFuture<Horizons> advanceHorizons(
+      long position, Deadline deadline) {
     return advanceTo(
-        joined.values().stream().map(Supplier::get).reduce(Horizons.allAt(position), Horizons::atMost),
+        joined.values().stream()
+            .map(Supplier::get)
+            .reduce(Horizons.allAt(position), Horizons::atMost),
         deadline);
   }
 

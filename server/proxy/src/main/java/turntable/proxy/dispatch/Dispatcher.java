@@ -1,7 +1,5 @@
 package turntable.proxy.dispatch;
 
-import turntable.proxy.dispatch.fleet.OpenWork;
-
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +11,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.RanPlans;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
+import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.piece.Courier;
 import turntable.proxy.dispatch.read.EarlyRead;
 import turntable.proxy.dispatch.result.Result;

@@ -1,7 +1,5 @@
 package turntable.proxy.protocol;
 
-import turntable.proxy.dispatch.fleet.OpenWork;
-
 import static java.util.Objects.requireNonNull;
 
 import java.security.SecureRandom;
@@ -21,6 +19,7 @@ import turntable.net.Deadline;
 import turntable.proxy.auth.Authenticator;
 import turntable.proxy.command.Errors;
 import turntable.proxy.command.NamedStatements;
+import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.move.Departures;
 import turntable.proxy.move.Resident;
@@ -199,7 +198,8 @@ public final class Login {
           new Conversation(
               session, resident.connection(), resident.named(), admission, triage, tally);
       opening.accept(conversation);
-      ScopedValue.where(OpenWork.HOLDER, new OpenWork.Holder(session.databaseId(), session.processId()))
+      ScopedValue.where(
+              OpenWork.HOLDER, new OpenWork.Holder(session.databaseId(), session.processId()))
           .run(() -> departures.during(resident, conversation::run));
     } finally {
       services.sessions().remove(session, session.roles().authenticated());

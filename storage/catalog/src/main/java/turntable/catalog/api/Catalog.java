@@ -1,12 +1,11 @@
 package turntable.catalog.api;
 
-import java.util.function.Supplier;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import turntable.net.Deadline;
 import turntable.net.Versions;
 

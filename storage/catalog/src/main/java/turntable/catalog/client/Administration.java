@@ -21,7 +21,6 @@ import turntable.catalog.state.CatalogState;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
-import turntable.net.TimeLimits;
 
 /**
  * What operators ask of the catalog. A refusal fails the future with an IllegalStateException that

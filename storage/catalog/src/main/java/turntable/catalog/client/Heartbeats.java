@@ -1,8 +1,5 @@
 package turntable.catalog.client;
 
-import turntable.catalog.api.Horizons;
-import java.util.function.Supplier;
-
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
@@ -12,10 +9,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.Member;
 import turntable.catalog.protocol.FleetUpdate;
 import turntable.catalog.protocol.Protocol;

@@ -1,7 +1,5 @@
 package turntable.catalog.host;
 
-
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;

@@ -41,7 +41,11 @@ public record AppliedBatch(long after, int count, long timeMillis, byte[] encode
       case Command.Result.Ended(Outcome outcome) ->
           !(outcome instanceof Outcome.Committed committed && committed.position() == position);
       case Command.Result.Swapped(boolean done) -> !done;
-      case Command.Result.Value _, Command.Result.Invalid _, Command.Result.OfSequence _ -> false;
+      case Command.Result.Value _,
+          Command.Result.Invalid _,
+          Command.Result.OfSequence _,
+          Command.Result.Reached _ ->
+          false;
     };
   }
 

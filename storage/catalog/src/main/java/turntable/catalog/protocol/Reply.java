@@ -1,7 +1,5 @@
 package turntable.catalog.protocol;
 
-import turntable.catalog.api.Horizons;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Announcements;
@@ -9,6 +7,7 @@ import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.Sighting;
 import turntable.catalog.api.TableLog;
@@ -77,7 +76,8 @@ public sealed interface Reply {
   record Announced(Announcements announcements) implements Reply {}
 
   /** {@code earlier} answers PositionBefore, unless an earlier release does. */
-  record Position(long position, @Nullable Earlier earlier, @Nullable Horizons open) implements Reply {
+  record Position(long position, @Nullable Earlier earlier, @Nullable Horizons open)
+      implements Reply {
     public Position(long position) {
       this(position, null, null);
     }

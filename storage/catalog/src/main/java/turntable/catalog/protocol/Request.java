@@ -1,13 +1,12 @@
 package turntable.catalog.protocol;
 
-import turntable.catalog.api.Horizons;
-
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Notice;
 import turntable.catalog.api.Sighting;

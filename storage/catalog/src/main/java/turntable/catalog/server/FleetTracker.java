@@ -1,7 +1,5 @@
 package turntable.catalog.server;
 
-import turntable.catalog.api.Horizons;
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Sighting;
 import turntable.catalog.host.Scheduler;

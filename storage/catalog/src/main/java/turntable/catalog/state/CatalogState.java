@@ -1,9 +1,6 @@
 package turntable.catalog.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import turntable.catalog.api.Horizons;
-import java.util.function.LongFunction;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +29,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Outcome.Reason;
@@ -564,7 +563,11 @@ public final class CatalogState {
   public synchronized Optional<TableLog> tableLog(long tableId, long afterVersion) {
     return Optional.ofNullable(tables.get(tableId))
         .map(table ->
-table.logAt(position, Objects.requireNonNull(entries.get(tableId)).definition(), afterVersion, horizonOf(tableId)));
+            table.logAt(
+                position,
+                Objects.requireNonNull(entries.get(tableId)).definition(),
+                afterVersion,
+                horizonOf(tableId)));
   }
 
   public synchronized Announcements announcementsAfter(long after) {
@@ -597,8 +600,14 @@ table.logAt(position, Objects.requireNonNull(entries.get(tableId)).definition(),
       replaced = past.entriesById();
       now = horizons;
     }
-    LongFunction<@Nullable Entry> byId = id -> entryById(id).or(() -> replaced.apply(id)).orElse(null);
-    return found.get().map(former -> former.table().logAt(former.until() - 1, new byte[0], 0, horizonOf(tableId, now, byId)));
+    LongFunction<@Nullable Entry> byId =
+        id -> entryById(id).or(() -> replaced.apply(id)).orElse(null);
+    return found
+        .get()
+        .map(former ->
+            former
+                .table()
+                .logAt(former.until() - 1, new byte[0], 0, horizonOf(tableId, now, byId)));
   }
 
   public Tails largestTails(int limit) {

@@ -1,24 +1,23 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.Horizons;
-
 import java.util.List;
-import turntable.net.codec.Since;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Part;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Part;
 import turntable.catalog.api.Room;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.net.Versions;
+import turntable.net.codec.Since;
 
 /** A change to the catalog, as it is stored in the log. */
 public sealed interface Command {

@@ -1,10 +1,9 @@
 package turntable.catalog.state;
 
-import java.util.function.LongFunction;
-
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.Horizons;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +8,7 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Absences;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Entry;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;
 import turntable.catalog.api.SequenceRequest;

@@ -140,7 +140,8 @@ record TableState(
         checkpointVersion,
         checkpoint,
         tailAfter(afterVersion),
-        tailBytes, horizon);
+        tailBytes,
+        horizon);
   }
 
   List<Version> tailAfter(long version) {

@@ -1,7 +1,5 @@
 package turntable.catalog.host;
 
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

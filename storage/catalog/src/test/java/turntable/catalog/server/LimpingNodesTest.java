@@ -60,7 +60,8 @@ class LimpingNodesTest {
                           number == 4 ? missedByProxy : List.of(),
                           aside.contains(number) ? 0 : Fleet.WHOLE_SHARE,
                           0,
-                          null, null),
+                          null,
+                          null),
                       number < 8 ? "" : "n7"))
               .toList());
     }

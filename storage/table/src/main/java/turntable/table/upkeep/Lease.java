@@ -1,13 +1,12 @@
 package turntable.table.upkeep;
 
-import java.util.function.LongUnaryOperator;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.table.cache.FileStore;

@@ -1,7 +1,5 @@
 package turntable.table.upkeep;
 
-import turntable.catalog.api.Horizons;
-
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -20,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Horizons;
 import turntable.catalog.api.TableLog;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
@@ -180,7 +179,8 @@ public final class TableCleanUp {
       }
       long kept = absent.keptThrough();
       garbage.removeIf(file -> file.position() <= kept);
-      Map<Long, List<FileName>> leases = Lease.inForce(blobs, id -> horizonByTable.getOrDefault(id, horizons.least()));
+      Map<Long, List<FileName>> leases =
+          Lease.inForce(blobs, id -> horizonByTable.getOrDefault(id, horizons.least()));
       garbage.stream()
           .collect(Collectors.groupingBy(FileName::tableId))
           .forEach((tableId, files) -> {

@@ -1,7 +1,5 @@
 package turntable.system.operations;
 
-import turntable.system.Monitoring;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -19,6 +17,7 @@ import turntable.cli.cluster.LocalCluster;
 import turntable.client.Endpoint;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Monitoring;
 import turntable.system.transactions.Client;
 import turntable.table.TableHistory;
 import turntable.table.format.FileName;
@@ -39,7 +38,8 @@ class ForgottenReaderTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void holdsBackOnlyItsOwnDatabase(boolean inTheFirst) throws Exception {
-    try (EmbeddedCluster cluster = new EmbeddedCluster(Monitoring.create(root, Layouts.smallest()));
+    try (EmbeddedCluster cluster =
+            new EmbeddedCluster(Monitoring.create(root, Layouts.smallest()));
         Client first = new Client(cluster.connect())) {
       first.must("CREATE DATABASE second");
       Endpoint one = cluster.endpoint();

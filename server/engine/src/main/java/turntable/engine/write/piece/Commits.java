@@ -15,8 +15,8 @@ import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Head;
-import turntable.engineapi.Partnership;
 import turntable.engineapi.CatalogFull;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Reply;
 
 /** Sends the commits of one batch, replies to its pieces, and gives its locks back. */

@@ -1,7 +1,6 @@
 package turntable.proxy.dispatch.fleet;
 
 import turntable.catalog.api.Horizons;
-
 import turntable.engineapi.Reply;
 import turntable.net.RpcException;
 import turntable.proxy.dispatch.retry.RetryBudget;

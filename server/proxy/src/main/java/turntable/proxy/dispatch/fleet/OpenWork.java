@@ -1,11 +1,9 @@
 package turntable.proxy.dispatch.fleet;
 
-import java.util.Comparator;
-import java.time.Duration;
-import turntable.catalog.api.Horizons;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Horizons;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceProtocol;
@@ -165,7 +164,7 @@ public final class OpenWork {
                 work.holder() == null ? 0 : work.holder().processId(),
                 Duration.ofNanos(Math.max(0, now - work.sinceNanos()))))
         .max(Comparator.comparing(Oldest::age))
-.orElse(new Oldest(0, Duration.ZERO));
+        .orElse(new Oldest(0, Duration.ZERO));
   }
 
   /** The listener runs on a network thread. */
