@@ -7,16 +7,13 @@ import turntable.bench.data.LedgerTable.Row;
  * Something small about a row that depends only on its noise modulo a period, worked out ahead.
  * Looking it up has no branch, which random rows would mispredict.
  */
-final class Cycle {
+@SuppressWarnings("ArrayRecordComponent") // As a record's, its fields are constants to the compiler.
+record Cycle(byte[] values, long reciprocal) {
   /** With noise and periods below 2^20, a product shifted so far is the exact quotient. */
   private static final int SHIFT = 40;
 
-  private final byte[] values;
-  private final long reciprocal;
-
   Cycle(int period, ToIntFunction<Row> value) {
-    values = new byte[period];
-    reciprocal = (1L << SHIFT) / period + 1;
+    this(new byte[period], (1L << SHIFT) / period + 1);
     for (int noise = 0; noise < period; noise++) {
       values[noise] = (byte) value.applyAsInt(new Row(noise));
     }
@@ -24,5 +21,14 @@ final class Cycle {
 
   int at(int noise) {
     return values[noise - (int) ((noise * reciprocal) >>> SHIFT) * values.length];
+  }
+
+  /** Sets its bits in the slot of each row. */
+  void markIn(byte[] slots, int from, int[] noise, int count) {
+    if (values.length > 1 || values[0] != 0) {
+      for (int i = 0; i < count; i++) {
+        slots[from + i] |= (byte) at(noise[i]);
+      }
+    }
   }
 }

@@ -123,11 +123,10 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
     answer.forEach(group -> keys.add(group.key()));
     WrongAnswer.expect(tally.keys(), shape.descending() ? keys.reversed() : keys, what);
     for (Group group : answer) {
-      Measure.Totals totals = tally.loaded(group.key());
-      WrongAnswer.expect(plain(shape.measure().result(totals)), plain(group.measure()), what);
+      WrongAnswer.expect(plain(tally.measure(group.key())), plain(group.measure()), what);
       tally
           .written(group.key())
-          .verify(group.totals().plus(new Effect(-totals.rows, 0, -totals.balance)), what);
+          .verify(group.totals().plus(tally.loaded(group.key()).negated()), what);
     }
   }
 

@@ -19,11 +19,13 @@ enum Measure {
   PAID("sum(CASE WHEN t.status = 'paid' THEN t.amount ELSE 0 END)"),
   TAKE_RATE("round(sum(t.fee) / nullif(sum(t.amount), 0), 6)");
 
+  private static final long BELOW_ANY_CENTS = Integer.MIN_VALUE;
   private static final Cycle IS_PRICED =
       new Cycle(Row.UNPRICED_PERIOD, row -> row.fee() == NULL ? 0 : 1);
   private static final Cycle HAS_QTY = new Cycle(Row.QTY_PERIOD, row -> row.qty() == NULL ? 0 : 1);
   private static final Cycle QTY =
       new Cycle(Row.QTY_PERIOD, row -> row.qty() == NULL ? 0 : (int) row.qty());
+  private static final Cycle PAIRS_IN_QTY = new Cycle(Row.QTY_PERIOD, row -> QTY.at(row.noise()) / 2);
   private static final Cycle IS_PAID =
       new Cycle(
           Row.STATUS_PERIOD, row -> row.status() == LedgerTable.STATUSES.indexOf("paid") ? 1 : 0);
@@ -34,60 +36,87 @@ enum Measure {
     this.sql = sql;
   }
 
-  /** One group's running totals. */
+  /** Running totals, by slot. Only those that the measure needs are kept. */
   static final class Totals {
-    long rows;
-    long balance;
-    private long cents;
-    private long largest = Long.MIN_VALUE;
-    private long values;
-    private long sum;
+    private static final int SLOTS = Tally.LEFT_OUT + 1;
 
-    /** {@code times} is 0 for a NULL, and else 1. */
-    private void add(int times, long value) {
-      values += times;
-      sum += times * value;
-    }
+    final long[] rows = new long[SLOTS];
+    final long[] balance = new long[SLOTS];
+    private final long[] nulls = new long[SLOTS];
+    private final long[] sum = new long[SLOTS];
+    private final long[] cents = new long[SLOTS];
   }
 
-  void add(Totals totals, Row row) {
-    totals.rows++;
-    totals.balance += row.openingBalance();
+  /** Each sum has a loop of its own, so that no row asks which is wanted. */
+  void add(Totals totals, byte[] slots, int from, int[] noise, int count) {
+    long[] rows = totals.rows;
+    long[] balance = totals.balance;
+    long[] nulls = totals.nulls;
+    long[] sum = totals.sum;
+    for (int i = 0; i < count; i++) {
+      rows[slots[from + i]]++;
+      balance[slots[from + i]] += new Row(noise[i]).openingBalance();
+    }
     switch (this) {
-      case VOLUME -> totals.add(1, row.cents());
+      case VOLUME -> addCents(sum, slots, from, noise, count);
       case LARGEST -> {
-        totals.values++;
-        totals.largest = Math.max(totals.largest, row.cents());
+        for (int i = 0; i < count; i++) {
+          int slot = slots[from + i];
+          sum[slot] = Math.max(sum[slot], new Row(noise[i]).cents() - BELOW_ANY_CENTS);
+        }
       }
-      case MEAN_FEE, FEES -> totals.add(IS_PRICED.at(row.noise()), row.feeIfPriced());
-      case MEAN_QTY -> totals.add(HAS_QTY.at(row.noise()), QTY.at(row.noise()));
-      case PAIRS -> totals.add(HAS_QTY.at(row.noise()), QTY.at(row.noise()) / 2);
-      case PAID -> totals.add(1, IS_PAID.at(row.noise()) * row.cents());
-      case TAKE_RATE -> {
-        totals.add(IS_PRICED.at(row.noise()), row.feeIfPriced());
-        totals.cents += row.cents();
+      case MEAN_FEE, FEES, TAKE_RATE -> {
+        for (int i = 0; i < count; i++) {
+          int priced = IS_PRICED.at(noise[i]);
+          nulls[slots[from + i]] += 1 - priced;
+          sum[slots[from + i]] += priced * new Row(noise[i]).feeIfPriced();
+        }
       }
+      case MEAN_QTY, PAIRS -> {
+        Cycle value = this == PAIRS ? PAIRS_IN_QTY : QTY;
+        for (int i = 0; i < count; i++) {
+          nulls[slots[from + i]] += 1 - HAS_QTY.at(noise[i]);
+          sum[slots[from + i]] += value.at(noise[i]);
+        }
+      }
+      case PAID -> {
+        for (int i = 0; i < count; i++) {
+          sum[slots[from + i]] += IS_PAID.at(noise[i]) * new Row(noise[i]).cents();
+        }
+      }
+    }
+    if (this == TAKE_RATE) {
+      addCents(totals.cents, slots, from, noise, count);
     }
   }
 
-  @Nullable BigDecimal result(Totals totals) {
-    if (totals.values == 0) {
+  private static void addCents(long[] sum, byte[] slots, int from, int[] noise, int count) {
+    for (int i = 0; i < count; i++) {
+      sum[slots[from + i]] += new Row(noise[i]).cents();
+    }
+  }
+
+  @Nullable BigDecimal result(Totals totals, int slot) {
+    long values = totals.rows[slot] - totals.nulls[slot];
+    long sum = totals.sum[slot];
+    long cents = totals.cents[slot];
+    if (values == 0) {
       return this == FEES ? BigDecimal.ZERO : null;
     }
     return switch (this) {
-      case VOLUME, PAID -> BigDecimal.valueOf(totals.sum, 2);
-      case LARGEST -> BigDecimal.valueOf(totals.largest, 2);
+      case VOLUME, PAID -> BigDecimal.valueOf(sum, 2);
+      case LARGEST -> BigDecimal.valueOf(sum + BELOW_ANY_CENTS, 2);
       case MEAN_FEE ->
-          BigDecimal.valueOf(totals.sum, 4)
-              .divide(BigDecimal.valueOf(totals.values), 4, RoundingMode.HALF_UP);
-      case FEES -> BigDecimal.valueOf(totals.sum, 4);
-      case MEAN_QTY -> BigDecimal.valueOf(totals.sum / totals.values);
-      case PAIRS -> BigDecimal.valueOf(totals.sum);
+          BigDecimal.valueOf(sum, 4)
+              .divide(BigDecimal.valueOf(values), 4, RoundingMode.HALF_UP);
+      case FEES -> BigDecimal.valueOf(sum, 4);
+      case MEAN_QTY -> BigDecimal.valueOf(sum / values);
+      case PAIRS -> BigDecimal.valueOf(sum);
       case TAKE_RATE ->
-          totals.cents == 0
+          cents == 0
               ? null
-              : BigDecimal.valueOf(totals.sum, 4)
-                  .divide(BigDecimal.valueOf(totals.cents, 2), 6, RoundingMode.HALF_UP);
+              : BigDecimal.valueOf(sum, 4)
+                  .divide(BigDecimal.valueOf(cents, 2), 6, RoundingMode.HALF_UP);
     };
   }
 }

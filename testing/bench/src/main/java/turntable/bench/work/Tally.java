@@ -1,5 +1,11 @@
 package turntable.bench.work;
 
+import java.util.Arrays;
+import java.math.BigDecimal;
+import turntable.bench.check.Effect;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 import static turntable.bench.data.LedgerTable.NULL;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,48 +27,50 @@ final class Tally {
 
   private static final int NULL_SLOT = LEFT_OUT - 1;
   private static final int ROWS_AT_ONCE = 256;
+  private static final int FEW_ROWS = 20;
 
   private final Dashboard board;
   private final long leastKey;
   private final byte[] slots;
-  private final Measure.Totals[] totals = new Measure.Totals[LEFT_OUT + 1];
+  private final Measure.Totals totals = new Measure.Totals();
   private final Expectation[] written = new Expectation[LEFT_OUT + 1];
 
   Tally(Dashboard board, ZoneId zone, Books.Writes writes) {
     this.board = board;
     LedgerTable table = board.table();
     Grouping grouping = board.shape().grouping();
-    Grouping.WallClock clock = grouping.clock(zone);
     leastKey = grouping.least(table.bookedAt(board.first()));
     slots = new byte[Math.toIntExact(board.last() - board.first() + 1)];
     Cycle groups =
         new Cycle(
             grouping.period(table),
             row -> grouping.isByTime() ? 0 : slotOf(grouping.of(row, table, board.joined())));
+    if (grouping.isByTime()) {
+      slotByTime(grouping, grouping.clock(zone));
+    }
     int[] noise = new int[ROWS_AT_ONCE];
     for (int from = 0; from < slots.length; from += ROWS_AT_ONCE) {
       int count = Math.min(ROWS_AT_ONCE, slots.length - from);
       table.noises(board.first() + from, noise, count);
-      if (grouping.isByTime()) {
-        for (int i = from; i < from + count; i++) {
-          slots[i] = (byte) slotOf(grouping.ofTime(clock.at(table.bookedAt(board.first() + i))));
-        }
-      }
-      add(noise, from, count, groups);
+      groups.markIn(slots, from, noise, count);
+      board.shape().condition().leftOut.markIn(slots, from, noise, count);
+      board.shape().measure().add(totals, slots, from, noise, count);
     }
     writes.addTo(id -> writtenIn(slots[(int) (id - board.first())]));
   }
 
-  private void add(int[] noise, int from, int count, Cycle groups) {
-    Cycle leftOut = board.shape().condition().leftOut;
-    Measure measure = board.shape().measure();
-    for (int i = 0; i < count; i++) {
-      int slot = slots[from + i] | groups.at(noise[i]) | leftOut.at(noise[i]);
-      slots[from + i] = (byte) slot;
-      if (totals[slot] == null) {
-        totals[slot] = new Measure.Totals();
+  /** Rows are a minute apart, so a few whose first and last share a group are all in it. */
+  private void slotByTime(Grouping grouping, Grouping.WallClock clock) {
+    IntUnaryOperator slotAt =
+        i -> slotOf(grouping.ofTime(clock.at(board.table().bookedAt(board.first() + i))));
+    for (int from = 0; from < slots.length; ) {
+      int slot = slotAt.applyAsInt(from);
+      int end = Math.min(from + FEW_ROWS, slots.length);
+      while (slotAt.applyAsInt(end - 1) != slot) {
+        end--;
       }
-      measure.add(totals[slot], new Row(noise[i]));
+      Arrays.fill(slots, from, end, (byte) slot);
+      from = end;
     }
   }
 
@@ -81,16 +89,20 @@ final class Tally {
   LongList keys() {
     LongList keys = new LongArrayList();
     for (int slot = 0; slot <= NULL_SLOT; slot++) {
-      if (totals[slot] != null) {
+      if (totals.rows[slot] > 0) {
         keys.add(slot == NULL_SLOT ? NULL : leastKey + slot);
       }
     }
     return keys;
   }
 
+  @Nullable BigDecimal measure(long key) {
+    return board.shape().measure().result(totals, slotOf(key));
+  }
+
   /** The group's rows as they were loaded. */
-  Measure.Totals loaded(long key) {
-    return totals[slotOf(key)];
+  Effect loaded(long key) {
+    return new Effect(totals.rows[slotOf(key)], 0, totals.balance[slotOf(key)]);
   }
 
   Expectation written(long key) {
