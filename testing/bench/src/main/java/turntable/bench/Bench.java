@@ -45,7 +45,7 @@ public final class Bench {
   /** It keeps a lane about half busy. */
   private static final double RATE_PER_LANE = 5_000;
 
-  private static final double RATE_PER_RAW_LANE = 10_000;
+  private static final double RATE_PER_RAW_LANE = 8_000;
 
   private static final long FLIP_WINDOW_MICROS = 1_000_000;
   private static final int SETTLE_SECONDS = 5;
