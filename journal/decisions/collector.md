@@ -68,3 +68,20 @@ It has references of 32 bits, so we expected fewer cache misses than with ZGC. b
 | Generational Shenandoah | 16.0, 16.0, 14.2 | 1.9 to 2.6 | 26, 28, 12 | 32,544, 40,027, 42,748 |
 
 Its compilers were still at work, and its loops took a tenth to a fifth more time. ZGC stays. The host withheld much time in ZGC's first run.
+
+## ZGC's cycles on a nearly full machine
+
+Stalls at high rates had been looked for among pauses and allocation stalls, and not found. `testing/benchmarks/garbage.py` lays whole cycles over a run's seconds instead.
+Ten nodes and the generator shared four cores of a crowded machine, with 1,000 tables and 512 connections. One run each. Cells are the median of the seconds' short p99, in ms.
+
+| Seconds in which | ZGC at 2,500/s | ZGC at 5,200/s, nearly full |
+| --- | --- | --- |
+| The proxy collects | 18 | 180 |
+| Engine A collects | 26 | 212 |
+| Neither does, nor a catalog member | 11 | 44 |
+
+At 5,200/s the proxy's young cycles came every 6 s and took 0.3 s. From a calm 12 to 30 ms, three in a row took the p99 to about 120, and the queue of the fourth lasted for 20 s.
+So cycles do start stalls once the machine is nearly full. Some were *proactive* major cycles of 0.5 to 0.9 s, one of them with the heap a quarter full.
+
+G1 did not prove to be the cure. Its pauses were at most 50 ms in the proxy and 30 in the engine, but that run served only 4,470 of 5,200/s and fell 10 s behind, at the same processor time for each statement offered.
+It came seven minutes later, on restarted nodes, and other work may have taken its cores. Four cores also allow ZGC only one thread, where 32 allow each node eight. The choice needs 32 quiet cores.

@@ -58,7 +58,8 @@ few thousand rows, and a table has about a hundred combinations of shape and zon
 At 130 to 160 µs a statement the generator would take half of a 32-core machine at 100,000/s.
 
 **Dashboards.** A check now gives each group a slot, gets each row's noise by two additions, and looks its small columns up in tables, so that no branch depends on a row. The books' pages lie in an array,
-and an answer keeps the pages that it saw, not sums of them. A dashboard of the full-size workload has 2,300 rows on average, and its check takes 36 to 39 µs on a crowded machine.
+and an answer keeps the pages that it saw, not sums of them. A dashboard of the full-size workload has 2,300 rows on average, and its check took 36 to 60 µs on a crowded machine.
+A pass for each sum, in place of one loop for every measure, took 0.6 to 0.9 of that in the same minute.
 
 | Considered | Why not |
 | --- | --- |
@@ -70,3 +71,10 @@ still go through the driver on the same connection. Connections that only read w
 They differ from one driver in one way: its 256 prepared statements are divided, 216 to 40. The peak day's reads in transactions stay with the driver, so it prepares somewhat more often there.
 
 `RawBytesTest` runs the workload's queries both ways through a tap, on tables of which half have a wrong column. The bytes and the verdicts must be equal.
+
+**The aim of 35 µs is not shown.** On four cores shared with a cluster, at 5,200/s, the generator's own threads took 118 µs a statement before and 91 after, without the separate passes. That was one run each.
+At so low a rate its code is cold, and a lane's ticks are spread over few statements. No server here was fast enough for a higher rate. The shares were then:
+
+| Checking dashboards | Checking rows | Raw sockets | Whatever goes through the driver | Ticks | Drawing |
+| --- | --- | --- | --- | --- | --- |
+| 27% | 10% | 17% | 22% | 11% | 4% |

@@ -7,7 +7,8 @@ import turntable.bench.data.LedgerTable.Row;
  * Something small about a row that depends only on its noise modulo a period, worked out ahead.
  * Looking it up has no branch, which random rows would mispredict.
  */
-@SuppressWarnings("ArrayRecordComponent") // As a record's, its fields are constants to the compiler.
+@SuppressWarnings(
+    "ArrayRecordComponent") // As a record's, its fields are constants to the compiler.
 record Cycle(byte[] values, long reciprocal) {
   /** With noise and periods below 2^20, a product shifted so far is the exact quotient. */
   private static final int SHIFT = 40;

@@ -25,7 +25,8 @@ enum Measure {
   private static final Cycle HAS_QTY = new Cycle(Row.QTY_PERIOD, row -> row.qty() == NULL ? 0 : 1);
   private static final Cycle QTY =
       new Cycle(Row.QTY_PERIOD, row -> row.qty() == NULL ? 0 : (int) row.qty());
-  private static final Cycle PAIRS_IN_QTY = new Cycle(Row.QTY_PERIOD, row -> QTY.at(row.noise()) / 2);
+  private static final Cycle PAIRS_IN_QTY =
+      new Cycle(Row.QTY_PERIOD, row -> QTY.at(row.noise()) / 2);
   private static final Cycle IS_PAID =
       new Cycle(
           Row.STATUS_PERIOD, row -> row.status() == LedgerTable.STATUSES.indexOf("paid") ? 1 : 0);
@@ -107,8 +108,7 @@ enum Measure {
       case VOLUME, PAID -> BigDecimal.valueOf(sum, 2);
       case LARGEST -> BigDecimal.valueOf(sum + BELOW_ANY_CENTS, 2);
       case MEAN_FEE ->
-          BigDecimal.valueOf(sum, 4)
-              .divide(BigDecimal.valueOf(values), 4, RoundingMode.HALF_UP);
+          BigDecimal.valueOf(sum, 4).divide(BigDecimal.valueOf(values), 4, RoundingMode.HALF_UP);
       case FEES -> BigDecimal.valueOf(sum, 4);
       case MEAN_QTY -> BigDecimal.valueOf(sum / values);
       case PAIRS -> BigDecimal.valueOf(sum);

@@ -1,21 +1,19 @@
 package turntable.bench.work;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
-import turntable.bench.check.Effect;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
-
 import static turntable.bench.data.LedgerTable.NULL;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Books;
+import turntable.bench.check.Effect;
 import turntable.bench.check.Expectation;
 import turntable.bench.data.LedgerTable;
-import turntable.bench.data.LedgerTable.Row;
 
 /**
  * A dashboard's answer, computed from every row of its range. Each group has a slot, in the order
