@@ -24,3 +24,7 @@ positions are the literal statement's. Two cases need more than that, because th
 `-(2147483648)`, whose sign PostgreSQL folds into the number, and a string bound for an `interval hour` column, which is read by
 the column's modifier. Neither is lifted. The three-way tests use the simple protocol, so every statement in them passes
 through this step.
+
+**Two more places.** A sale with its values in the select list of an `INSERT ... SELECT` ran at a third of the rate, and one with them in a function's arguments at two thirds.
+The list is now lifted unless the query groups, sorts or combines its rows, since those clauses must match it. Arguments are lifted only in a statement that does nothing but call a stored function:
+a built-in one may need a constant, above all to have a form for engine B. The tokens cannot tell which kind it is, so the bound plan decides. A string stays of unknown type and a number keeps its own, so the same overload is chosen.

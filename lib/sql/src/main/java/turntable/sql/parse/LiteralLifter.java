@@ -14,9 +14,17 @@ import turntable.sql.type.SqlType;
  * Finds a statement's {@link Shape} in one pass over its tokens. It lifts the operands of plain
  * operators in WHERE, ON, SET, VALUES, LIMIT and OFFSET. It leaves the select list, GROUP BY and
  * ORDER BY, whose expressions must match each other, and the arguments of functions and types,
- * which may have to be constants.
+ * which may have to be constants. A {@link Reach} adds one of those places.
  */
 final class LiteralLifter {
+  enum Reach {
+    CLAUSES,
+    /** Also the select list of an INSERT, unless another clause may have to match it. */
+    INSERTED_LIST,
+    /** Also the arguments of a call, which must be the statement's only parenthesis and end it. */
+    ARGUMENTS
+  }
+
   /** A longer statement is a bulk load, whose plan would only crowd a cache. */
   private static final int MAX_CHARACTERS = 1 << 16;
 
@@ -24,9 +32,11 @@ final class LiteralLifter {
       Keywords.words("select insert update delete merge with");
   private static final Set<String> ENDS_LIFTING =
       Keywords.words(
-          "select group having window order returning fetch for join using conflict union intersect except");
+          "group having window order returning fetch for join using conflict union intersect except");
   private static final Set<String> ENDS_KEYS =
       Keywords.words("from where having limit offset returning on union intersect except");
+  private static final Set<String> MATCHES_LIST =
+      Keywords.words("distinct group order having union intersect except");
   private static final Set<String> BEFORE_OPERAND =
       Keywords.words("= <> < <= > >= + - * / % || ( [ , between and limit offset then else");
   private static final Set<String> BEFORE_PLAIN_PARENTHESIS =
@@ -39,6 +49,7 @@ final class LiteralLifter {
       Keywords.words("date timestamp timestamptz");
 
   private final String source;
+  private final Reach reach;
   private final Lexer lexer;
   private final StringBuilder text = new StringBuilder();
   private final List<SqlType> types = new ArrayList<>();
@@ -50,6 +61,8 @@ final class LiteralLifter {
   private int depth;
   private boolean lifting;
   private boolean awaitsSet;
+  private boolean inserts;
+  private boolean liftsList;
 
   /** Between ON CONFLICT and DO, where literals must match those of an index. */
   private boolean namesKey;
@@ -74,7 +87,8 @@ final class LiteralLifter {
   private Token next;
   private Token afterNext;
 
-  private LiteralLifter(String source) {
+  private LiteralLifter(String source, Reach reach) {
+    this.reach = reach;
     this.source = source;
     this.lexer = new Lexer(source);
     this.token = lexer.next();
@@ -82,9 +96,9 @@ final class LiteralLifter {
     this.afterNext = lexer.next();
   }
 
-  static @Nullable Shape lift(String source) {
+  static @Nullable Shape lift(String source, Reach reach) {
     try {
-      return source.length() > MAX_CHARACTERS ? null : new LiteralLifter(source).run();
+      return source.length() > MAX_CHARACTERS ? null : new LiteralLifter(source, reach).run();
     } catch (SqlException _) {
       // The parser will report it.
       return null;
@@ -103,6 +117,12 @@ final class LiteralLifter {
           next.is(".")
               && (previous.equals("from") || previous.equals("join"))
               && (token.is("pg_catalog") || token.is("information_schema"));
+      if (liftsList && depth == 0 && MATCHES_LIST.contains(token.symbol())) {
+        return new LiteralLifter(source, Reach.CLAUSES).run();
+      }
+      if (reach == Reach.ARGUMENTS && depth == 0 && previous.equals(")")) {
+        return null;
+      }
       boolean operand = lifting && !namesKey && followsOperator();
       // The parser folds a sign into a number through parentheses and other signs, which can change
       // the number's type.
@@ -137,6 +157,8 @@ final class LiteralLifter {
 
   private boolean followsOperator() {
     return BEFORE_OPERAND.contains(previous)
+        || (liftsList && previous.equals("select"))
+        || (reach == Reach.ARGUMENTS && (previous.equals("=>") || previous.equals(":=")))
         || (readsCatalog && (previous.equals("like") || previous.equals("~~")));
   }
 
@@ -203,7 +225,15 @@ final class LiteralLifter {
     switch (symbol) {
       case "(" -> {
         outside.set(depth++, lifting);
-        lifting = lifting && (followsOperator() || BEFORE_PLAIN_PARENTHESIS.contains(previous));
+        lifting =
+            (reach == Reach.ARGUMENTS && depth == 1)
+                || (lifting && (followsOperator() || BEFORE_PLAIN_PARENTHESIS.contains(previous)));
+      }
+      case "insert" ->
+          inserts |= depth == 0 && (previous.isEmpty() || previous.equals(")")) && next.is("into");
+      case "select" -> {
+        lifting = reach == Reach.INSERTED_LIST && inserts && depth == 0;
+        liftsList |= lifting;
       }
       case ")" -> lifting = outside.get(--depth);
       case "-" -> passedMinus = true;

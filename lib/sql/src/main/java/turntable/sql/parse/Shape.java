@@ -25,7 +25,15 @@ public record Shape(Key key, List<String> literals) {
    * Null unless the text is one query or write, without parameters of its own and of moderate size.
    */
   public static @Nullable Shape of(String text) {
-    return LiteralLifter.lift(text);
+    return LiteralLifter.lift(text, LiteralLifter.Reach.INSERTED_LIST);
+  }
+
+  /**
+   * With the arguments of the call that ends the text lifted. That is only right for a stored
+   * function, since a built-in one may need a constant.
+   */
+  public static @Nullable Shape ofCall(String text) {
+    return LiteralLifter.lift(text, LiteralLifter.Reach.ARGUMENTS);
   }
 
   /**

@@ -98,7 +98,7 @@ public record RoutineCall(
         && !Plans.anyExpression(query, CallOrder::hasEffect);
   }
 
-  static boolean isOne(Expr node) {
+  public static boolean isOne(Expr node) {
     return node instanceof Expr.Call call && call.function().body() instanceof RoutineCall;
   }
 

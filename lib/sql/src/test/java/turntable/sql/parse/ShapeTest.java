@@ -24,6 +24,9 @@ class ShapeTest {
           UPDATE t SET f = ('0.5'::double precision) WHERE id = ('5'::int8) @ UPDATE t SET f = ( $1::double precision) WHERE id = ( $2::int8) @ [0.5, 5]
           SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ []
           SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = 2 GROUP BY 1, 1) @ SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = $1 GROUP BY 1, 1) @ [2]
+          INSERT INTO t SELECT 'k', a + 1, f(2) FROM u WHERE b = 3        @ INSERT INTO t SELECT $1, a + $2, f(2) FROM u WHERE b = $3       @ [k, 1, 3]
+          INSERT INTO t SELECT 'k', a + 1 FROM u WHERE b = 3 GROUP BY 2   @ INSERT INTO t SELECT 'k', a + 1 FROM u WHERE b = $1 GROUP BY 2  @ [3]
+          INSERT INTO t SELECT 1, (SELECT 2) RETURNING 3                  @ INSERT INTO t SELECT $1, (SELECT 2) RETURNING 3                 @ [1]
           SELECT 1 FROM t WHERE a LIKE 'x%'                               @ SELECT 1 FROM t WHERE a LIKE 'x%'                               @ []
           SELECT 1 FROM pg_catalog.pg_class WHERE relname LIKE ('x%')     @ SELECT 1 FROM pg_catalog.pg_class WHERE relname LIKE ( $1)      @ [x%]
           SELECT FROM pg_catalog.t WHERE a OPERATOR(pg_catalog.~~) ('x%') @ SELECT FROM pg_catalog.t WHERE a OPERATOR(pg_catalog.~~) ( $1)  @ [x%]
@@ -33,6 +36,13 @@ class ShapeTest {
     Shape shape = requireNonNull(Shape.of(statement));
     assertThat(shape.key().text()).isEqualTo(lifted);
     assertThat(shape.literals()).hasToString(literals);
+  }
+
+  @Test
+  void aCallThatEndsItsStatementHasAShapeOfItsOwn() {
+    assertThat(requireNonNull(Shape.ofCall("SELECT * FROM s.f('k', g(1), n => -2);")).key().text())
+        .isEqualTo("SELECT * FROM s.f( $1, g(1), n => $2)");
+    assertThat(Shape.ofCall("SELECT f(1) FROM t")).isNull();
   }
 
   @Test

@@ -47,6 +47,10 @@ import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.Shape;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
@@ -118,11 +122,13 @@ public final class Planning {
   private @Nullable Planned byShape(String text) {
     try {
       Shape shape = Shape.of(text);
+      boolean ofCall = shape != null && shape.literals().isEmpty();
+      shape = ofCall ? Shape.ofCall(text) : shape;
       if (shape == null || shape.literals().isEmpty()) {
         return null;
       }
       Planned insert =
-          session.scope().startsWithCatalog()
+          !ofCall && session.scope().startsWithCatalog()
               ? OpenInserts.withLiterals(
                   text, shape, this::bindShared, new StatementContext(session))
               : null;
@@ -131,6 +137,9 @@ public final class Planning {
       }
       Recipe recipe = Recipe.of(shape.key().text(), shape.key().types());
       CachedPlan plan = bindShared(recipe);
+      if (ofCall && !onlyCallsRoutine(plan)) {
+        return null;
+      }
       List<Object> values = shape.values(plan.parameters(), new StatementContext(session));
       return values == null
           ? null
@@ -138,6 +147,12 @@ public final class Planning {
     } catch (SqlException _) {
       return null;
     }
+  }
+
+  private static boolean onlyCallsRoutine(CachedPlan plan) {
+    return plan.statement().tableIds().length == 0
+        && plan.bound().program() instanceof Program.Read<Plan>(Plan query)
+        && Plans.anyExpression(query, RoutineCall::isOne);
   }
 
   private CachedPlan bindShared(Recipe recipe) {
