@@ -14,7 +14,7 @@ A batch that has lost track of a sequence asks once more before it draws ahead. 
 
 **A try that was undone.** Counting a sequence as shared only at the second wrong guess gave 2 to 5 gaps. It costs each shared sequence a second rejected chain, and failed `PieceLocksTest`.
 
-**Open,** as `shared-serials`. A piece whose sequence others use must draw ahead, or they would starve it. Its next run cannot take those values, since another may have had its rows meanwhile, and values follow the rows' order.
-Nor can they be given back once another has drawn. The same holds for what any write draws under a row's lock.
+**Later,** a [lease](../../decisions/leased-sequences.md) replaced the draws in commits, and a piece no longer skips values because statements or `nextval` use its sequence.
+**Open,** as `shared-serials`, for pieces of two tables that share one. The same holds for what any write draws under a row's lock.
 
 **Test.** `DrawsThroughFlipsTest`; seven of its first eight cases failed before.

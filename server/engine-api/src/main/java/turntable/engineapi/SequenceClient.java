@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import turntable.catalog.api.Catalog;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
@@ -13,7 +12,6 @@ import turntable.engineapi.SequenceProtocol.Swap;
 import turntable.engineapi.SequenceProtocol.Turn;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
-import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.DrawLog;
@@ -21,11 +19,16 @@ import turntable.sql.type.SequenceRef;
 
 /** Uses sequences for one statement, waiting while another transaction has altered them. */
 public record SequenceClient(
-    Catalog catalog, CatalogWait catalogWait, UsedSequences used, Waiter waiter) {
+    Source source, CatalogWait catalogWait, UsedSequences used, Waiter waiter) {
   private static final long MAX_PAUSE_MILLIS = 50;
 
   /** Of a question and a pause, on a cluster that is well. */
   private static final long LONGEST_ROUND_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** Where requests go. Only a release is ever answered with Leased. */
+  public interface Source {
+    SequenceReply use(SequenceRequest request, List<EntryChange> premises, Deadline deadline);
+  }
 
   /** Runs one request to the catalog, under the deadline that the statement can spare. */
   public interface CatalogWait {
@@ -195,9 +198,7 @@ public record SequenceClient(
       SequenceRef sequence, long alteration, boolean ahead, SequenceRequest.Action action) {
     try {
       return catalogWait.within(deadline ->
-          Transport.await(
-              catalog.useSequence(
-                  request(sequence, alteration, ahead, action), waiter.premises(), deadline)));
+          source.use(request(sequence, alteration, ahead, action), waiter.premises(), deadline));
     } catch (RpcException failure) {
       throw action instanceof SequenceRequest.SetValue ? unknown(sequence) : failure;
     }

@@ -1,5 +1,6 @@
 package turntable.engineapi;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import turntable.catalog.api.SequenceReply;
 import turntable.net.Method;
@@ -7,7 +8,7 @@ import turntable.sql.type.SequenceRef;
 
 /**
  * What nodes ask each other so that a sequence's users and its alterations wait for one another.
- * While no sequence is being altered, only {@link #CACHED} and {@link #FORETELL} are sent.
+ * While no sequence is being altered, only {@link #CACHED}, {@link #FORETELL} and {@link #TO_HOLDER} are sent.
  */
 public final class SequenceProtocol {
   /** Asks a proxy which of its transactions have used a sequence. */
@@ -37,6 +38,38 @@ public final class SequenceProtocol {
   /** Asks an engine whether a request has drawn from a sequence. */
   public static final Method<OfSequence, Drawing> DRAWING =
       Method.of("engine.drawing", OfSequence.class, Drawing.class);
+
+  /** Asks the engine that has a sequence's lease. */
+  public static final Method<ToHolder, FromHolder> TO_HOLDER =
+      Method.of("engine.leasedSequence", ToHolder.class, FromHolder.class);
+
+  /** {@code leased} may reach the holder before the catalog's own answer does. */
+  public record ToHolder(SequenceReply.Leased leased, Wish wish) {}
+
+  /** The table for which a writer draws, and its route's epoch. */
+  public record Claimant(long tableId, long epoch) {
+    public static Claimant of(Request.Target target) {
+      return new Claimant(target.head().id(), target.head().route().epoch());
+    }
+  }
+
+  public sealed interface Wish {
+    /** The holder may end the lease instead, if the asker or nobody has more need of it. */
+    record Draw(int count, @Nullable Claimant claimant) implements Wish {}
+
+    /** For setval or an alteration. */
+    record End() implements Wish {}
+
+    /** For giving values back, which is in vain once another has been drawn. */
+    record EndIfAt(long last) implements Wish {}
+  }
+
+  public sealed interface FromHolder {
+    record Served(SequenceReply reply) implements FromHolder {}
+
+    /** {@code drawn} is null if the node has forgotten the lease. */
+    record Ended(@Nullable Long drawn) implements FromHolder {}
+  }
 
   /** {@code id} is the asker's transaction for a proxy, and a request for an engine. */
   public record OfSequence(long sequenceId, long id) {}

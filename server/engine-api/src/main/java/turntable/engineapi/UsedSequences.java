@@ -22,6 +22,7 @@ public final class UsedSequences {
   /** By sequence, how often it had been altered when it was first used, or else by this user. */
   private final Map<Long, Long> alterations = new HashMap<>(0);
 
+  private final Map<Long, Long> unconfirmed = new HashMap<>(0);
   private boolean passed;
 
   /** Notes a use at a time when the sequence had been altered this often. */
@@ -34,6 +35,16 @@ public final class UsedSequences {
   public synchronized void addAlteration(long sequenceId, long altered) {
     alterations.replace(sequenceId, altered - 1, altered);
     add(sequenceId, altered);
+  }
+
+  /** For a value that was drawn under a lease of this lineage, or with 0 for any other. */
+  public synchronized void noteUnconfirmed(long sequenceId, long lineage) {
+    unconfirmed.put(sequenceId, lineage);
+  }
+
+  public synchronized Reply.LastValue lastValue(long sequenceId, long value, long turn) {
+    return new Reply.LastValue(
+        sequenceId, value, alterationsSeen(sequenceId), turn, unconfirmed.getOrDefault(sequenceId, 0L));
   }
 
   public synchronized long alterationsSeen(long sequenceId) {

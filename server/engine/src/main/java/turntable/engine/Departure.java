@@ -1,5 +1,6 @@
 package turntable.engine;
 
+import turntable.engine.sequence.SequenceLeases;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -27,10 +28,10 @@ import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /**
- * An engine node's planned stop: it gives up its tables, passes their locks on, and finishes the
+ * An engine node's planned stop: it gives up its tables, passes their locks on, returns its leases, and finishes the
  * requests that it has begun. If it is cut short, the rest is as in a crash.
  */
-record Departure(Services services, Member self, TableWriters writers, Jobs jobs) {
+record Departure(Services services, Member self, TableWriters writers, Jobs jobs, SequenceLeases leases) {
   private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
 
   /** Tables go in steps of so many sixteenths, so that the peers need not load all at once. */
@@ -46,6 +47,7 @@ record Departure(Services services, Member self, TableWriters writers, Jobs jobs
     Fleet fleet = services.catalog().fleet();
     if (fleet.withRole(Member.Role.PROXY).stream().allMatch(fleet::standsAside)
         && jobs.ids().isEmpty()) {
+      leases.close();
       return;
     }
     // A namesake has taken the tables in waves already.
@@ -56,6 +58,7 @@ record Departure(Services services, Member self, TableWriters writers, Jobs jobs
       leave.keepOnly(share);
     }
     leave.standAside();
+    leases.close();
     // The last node of an engine still gets requests, and would never run out of them.
     Set<Long> begun = new HashSet<>(jobs.ids());
     passTablesOn();

@@ -110,8 +110,8 @@ public final class EngineNode implements AutoCloseable {
             settings.batchAnswers());
     writer = new Writer(services, settings.self().address());
     sweeper =
-        new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().guests());
-    departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs);
+        new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().guests(), writer.leases());
+    departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs, writer.leases());
     serve(transport, tables);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);
@@ -159,7 +159,13 @@ public final class EngineNode implements AutoCloseable {
     Transactions transactions = writer.transactions();
     transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
     transport.serveBlocking(EngineProtocol.RENEW, transactions::renew);
-    transport.serveBriefly(EngineProtocol.HAND_OVER, transactions::handOver);
+    transport.serveBriefly(
+        EngineProtocol.HAND_OVER,
+        to -> {
+          writer.leases().returnThoseOf(new SequenceProtocol.Claimant(to.tableId(), to.epoch()));
+          return transactions.handOver(to);
+        });
+    transport.serveBlocking(SequenceProtocol.TO_HOLDER, writer.leases()::serve);
     transport.serveBlocking(
         EngineProtocol.TAKE_OVER,
         silently(table -> transactions.writers().of(table.target(), table.definition())));

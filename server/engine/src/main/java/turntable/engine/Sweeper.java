@@ -1,5 +1,6 @@
 package turntable.engine;
 
+import turntable.engine.sequence.SequenceLeases;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,6 +47,7 @@ final class Sweeper implements AutoCloseable {
   private final Transactions transactions;
   private final Jobs jobs;
   private final GuestBatches guests;
+  private final SequenceLeases leases;
   private final Set<Address> beingAsked = ConcurrentHashMap.newKeySet();
   private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
@@ -56,7 +58,9 @@ final class Sweeper implements AutoCloseable {
       Catalog catalog,
       Transactions transactions,
       Jobs jobs,
-      GuestBatches guests) {
+      GuestBatches guests,
+      SequenceLeases leases) {
+    this.leases = leases;
     this.guests = guests;
     this.transport = transport;
     this.transactions = transactions;
@@ -77,6 +81,7 @@ final class Sweeper implements AutoCloseable {
   private void sweep() {
     transactions.dropIdleWriters();
     guests.sweep();
+    leases.sweep();
     Map<Address, Set<Long>> owners = new HashMap<>();
     BiConsumer<Address, Long> note =
         (proxy, owner) -> owners.computeIfAbsent(proxy, _ -> new HashSet<>()).add(owner);

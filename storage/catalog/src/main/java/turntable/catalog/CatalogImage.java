@@ -128,6 +128,7 @@ public final class CatalogImage {
    */
   public void found(Path directory, List<Address> members, Origin origin) throws IOException {
     CatalogNode.create(directory, members, origin);
+    state.seizeLeases();
     List<StateChunk> chunks = state.snapshot();
     try (FileDisk disk = new FileDisk(directory)) {
       new SnapshotFiles(disk)

@@ -1,5 +1,6 @@
 package turntable.engine.run;
 
+import turntable.engineapi.SequenceCalls;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -69,6 +70,7 @@ public final class Execution {
 
   private @Nullable DrawLog onlyDraws;
   private List<EntryChange> premises = List.of();
+  private SequenceClient.@Nullable Source leases;
   private @Nullable Double fixedDraw;
   private @Nullable Function<PlannedQuery, BatchStream> savedOpener;
   private final Map<Integer, SavedRows> saved = new HashMap<>(0);
@@ -298,7 +300,15 @@ public final class Execution {
         : services.tables().at(table.id(), table.version(), table.position(), definition);
   }
 
-  /** For a write without a read point. No rollback undoes a draw, so the catalog checks first. */
+  /** For a write at its table's writer. */
+  public void drawFrom(SequenceClient.Source leased) {
+    leases = leased;
+  }
+
+  /**
+   * For a write without a read point. No rollback undoes a draw, so the catalog checks first. What
+   * is drawn under a lease, the proxy gives back.
+   */
   public void drawOnlyIf(List<EntryChange> conditions) {
     premises = conditions;
   }
@@ -516,15 +526,18 @@ public final class Execution {
     }
 
     private Reply.Spare draw(SequenceRef sequence, int count) {
+      long alteration = call.alterations().getOrDefault(sequence.id(), 0L);
       DrawLog.Run run =
           new SequenceClient(
-                  services.catalog(),
+                  leases != null && alteration == 0 && sequence.cache() == 1
+                      ? leases
+                      : new SequenceCalls(services.catalog(), services.transport()),
                   request -> request.apply(Services.catalogDeadline()),
                   job.sequences(),
                   this)
               .draw(
                   sequence,
-                  call.alterations().getOrDefault(sequence.id(), 0L),
+alteration,
                   count,
                   this::cached);
       return new Reply.Spare(

@@ -396,9 +396,7 @@ public final class Job {
   synchronized void noteDraw(long sequenceId, long value, long turn) {
     Map<Long, Reply.LastValue> values = drawn == null ? new LinkedHashMap<>() : drawn;
     values.remove(sequenceId);
-    values.put(
-        sequenceId,
-        new Reply.LastValue(sequenceId, value, sequences.alterationsSeen(sequenceId), turn));
+    values.put(sequenceId, sequences.lastValue(sequenceId, value, turn));
     drawn = values;
   }
 
@@ -443,7 +441,7 @@ public final class Job {
     values.compute(
         id,
         (_, _) ->
-            last == null ? null : new Reply.LastValue(id, last, sequences.alterationsSeen(id)));
+            last == null ? null : sequences.lastValue(id, last, 0));
     drawn = values;
   }
 

@@ -1,5 +1,7 @@
 package turntable.engine.write;
 
+import turntable.engineapi.SequenceProtocol.Claimant;
+import turntable.engine.sequence.SequenceLeases;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,13 +61,19 @@ public final class Writer {
   private final Waits waits;
 
   private final Transactions transactions;
+  private final SequenceLeases leases;
   private final Pieces pieces;
 
   public Writer(Services services, Address self) {
     this.services = services;
     this.waits = new Waits(services, self);
     this.transactions = new Transactions(services, self);
-    this.pieces = new Pieces(services, transactions, waits, self);
+    this.leases = new SequenceLeases(services.catalog(), services.transport(), services.ids(), self);
+    this.pieces = new Pieces(services, transactions, waits, self, leases);
+  }
+
+  public SequenceLeases leases() {
+    return leases;
   }
 
   public Pieces pieces() {
@@ -89,6 +97,9 @@ public final class Writer {
       } else {
         execution.readInstead(writer.head().snapshot());
         execution.drawOnlyIf(request.premises());
+        if (request.ending() instanceof Ending.Stage) {
+          execution.drawFrom(leases.unconfirmedFor(Claimant.of(request.target()), job.sequences()));
+        }
         WriteRun run = start(job, request, execution, writer.changes());
         reply = new KeyedPath(run, request, locking).reply();
       }
@@ -112,6 +123,7 @@ public final class Writer {
       case READ_COMMITTED, REPEATABLE_READ -> {
         TableWriter writer =
             transactions.writers().of(request.target(), request.indexes().committed(planned));
+        execution.drawFrom(leases.confirmedFor(Claimant.of(request.target())));
         yield writeShared(job, request, execution, writer);
       }
     };

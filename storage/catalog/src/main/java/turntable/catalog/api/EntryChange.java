@@ -88,7 +88,12 @@ public sealed interface EntryChange {
 
   /**
    * Takes the next values of a sequence, which must stand at {@code from}, unclaimed and unlocked.
+   * Only earlier releases send it.
    */
   @Since(5)
   record Draw(long sequenceId, SequenceState from, int count) implements EntryChange {}
+
+  /** Changes nothing, but no lease of this {@link SequenceLease#lineage} may have been seized. */
+  @Since(SequenceLease.SINCE_VERSION)
+  record RequireLineage(long sequenceId, long lineage) implements EntryChange {}
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param definitionsAt the position of the newest change to any entry, quiet ones apart
  * @param tables the requested tables that exist; it may hold others too
  * @param locks by table, the lock histories that were requested
- * @param keys by {@link #aboutKey question}, a version from which on the key has been as it is here
+ * @param keys by {@link #aboutKey question}, a version from which on the key has been as it is here;
+ *     and the answers {@link #aboutLeases}
  * @param lineages by table, as {@link #lineageSince} gives it, where its history does not show that
  */
 public record ReadPoint(
@@ -26,6 +27,7 @@ public record ReadPoint(
     Map<Long, Long> keys,
     Map<Long, Long> lineages) {
   private static final long KEY_QUESTION = 1L << 62;
+  private static final long LEASE_QUESTION = KEY_QUESTION | 1L << 61;
   private static final int TABLE_ID_BITS = 40;
   private static final long KEY_HASH_MASK = (1 << 20) - 1;
 
@@ -50,6 +52,20 @@ public record ReadPoint(
     return KEY_QUESTION
         | ((HashCommon.murmurHash3(keyHash) & KEY_HASH_MASK) << TABLE_ID_BITS)
         | tableId;
+  }
+
+  /** Among the tables' ids, asks for the {@link SequenceLease#lineage} of a sequence. */
+  public static long aboutLeases(long sequenceId) {
+    return LEASE_QUESTION | sequenceId;
+  }
+
+  public static boolean isAboutLeases(long question) {
+    return question >= LEASE_QUESTION;
+  }
+
+  /** Whether it was asked about the sequence, and no lease of this lineage had been seized. */
+  public boolean confirmsLease(long sequenceId, long lineage) {
+    return keys.getOrDefault(aboutLeases(sequenceId), Long.MAX_VALUE) <= lineage;
   }
 
   public static long tableOf(long keyQuestion) {

@@ -1,5 +1,6 @@
 package turntable.catalog.api;
 
+import turntable.net.codec.Since;
 /** What became of a {@link SequenceRequest}. */
 public sealed interface SequenceReply {
   /**
@@ -14,6 +15,15 @@ public sealed interface SequenceReply {
 
   /** Nothing was done, as another transaction has altered the sequence, or only claimed it. */
   record Held(SequenceRequest.Holder holder, boolean onlyClaimed) implements SequenceReply {}
+
+  /** Only the holder knows where the sequence stands. The counts are as in {@link Done}. */
+  @Since(SequenceLease.SINCE_VERSION)
+  record Leased(long id, SequenceLease lease, long alterations, long origin, long turn)
+      implements SequenceReply {
+    public SequenceRequest request(SequenceRequest.Action action) {
+      return new SequenceRequest(id, lease.start(), 0, false, action);
+    }
+  }
 
   /** Nothing was done, as the sequence has been used since it stood as expected. */
   record Moved() implements SequenceReply {}

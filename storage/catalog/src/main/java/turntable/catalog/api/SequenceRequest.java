@@ -17,6 +17,10 @@ public record SequenceRequest(
   /** An alteration, and the proxy that knows whether its transaction is still open. */
   public record Holder(long alteration, Address proxy) {}
 
+  public SequenceRequest with(Action other) {
+    return new SequenceRequest(id, initial, alteration, ahead, other);
+  }
+
   /** Each is safe to send twice. */
   public sealed interface Action {}
 
@@ -50,6 +54,26 @@ public record SequenceRequest(
       @Nullable Long restart,
       @Nullable SequenceState expected)
       implements Action {}
+
+  /**
+   * Asks for the lease, or for more values under it. While an alteration has the sequence or waits
+   * for it, this is a {@link Draw} of {@code wanted} values instead.
+   *
+   * @param drawn how many the holder has drawn under the lease of that {@code number}
+   * @param ahead how many to reserve beyond those
+   */
+  @Since(SequenceLease.SINCE_VERSION)
+  public record Lease(SequenceLease.Holder holder, long number, long drawn, long ahead, int wanted)
+      implements Action {}
+
+  /**
+   * Ends the lease of this number, and does nothing to a later one.
+   *
+   * @param drawn how many values the holder used before it stopped. Null takes the lease by force,
+   *     and all that were reserved then count as drawn.
+   */
+  @Since(SequenceLease.SINCE_VERSION)
+  public record EndLease(long number, @Nullable Long drawn) implements Action {}
 
   /** Undoes an alteration that is not committed, and those made on top of it. */
   public record Release(long alteration) implements Action {}

@@ -83,7 +83,7 @@ public final class CatalogState {
   public CatalogState(Limits limits, List<StateChunk> snapshot) {
     StateChunk.Header header = (StateChunk.Header) snapshot.getFirst();
     KeyBuckets buckets = new KeyBuckets(header.position());
-    published = new PublishedTables(buckets);
+    published = new PublishedTables(buckets, sequences.leases());
     tables = new TableSet(limits, buckets, this::noteChanged);
     entries = new Entries(header.definitionsAt());
     ids = new IdMemory(limits.idPositions());
@@ -114,6 +114,7 @@ public final class CatalogState {
         case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
         case StateChunk.SequenceRun run -> run.sequences().forEach(sequences::put);
         case StateChunk.TurnRun run -> run.turns().forEach(sequences::put);
+        case StateChunk.LeaseRun run -> run.sequences().forEach(sequences.leases()::put);
         case StateChunk.OriginRun run -> run.origins().forEach(sequences::put);
         case StateChunk.AlterationRun run -> run.counts().forEach(sequences::put);
       }
@@ -390,7 +391,7 @@ public final class CatalogState {
             EntryChange.RequireFree _,
             EntryChange.RequireTrusted _,
             EntryChange.RequireEpoch _,
-            EntryChange.Draw _,
+            EntryChange.Draw _, EntryChange.RequireLineage _,
             EntryChange.RequireUnwritten _,
             EntryChange.RequireUnchangedUnder _,
             EntryChange.BeyondRoom _,
@@ -531,6 +532,11 @@ public final class CatalogState {
     return published.readPoint(tableIds);
   }
 
+  /** For a copy that founds another cluster, which must not turn to this one's nodes. */
+  public synchronized void seizeLeases() {
+    sequences.seizeLeases();
+  }
+
   private @Nullable TableHead headOf(long tableId) {
     TableState table = tables.get(tableId);
     return table == null ? null : table.head();
@@ -668,6 +674,7 @@ public final class CatalogState {
     copy.add(sequences.counts(), StateChunk.AlterationRun::new);
     copy.add(sequences.origins(), StateChunk.OriginRun::new);
     copy.add(sequences.turns(), StateChunk.TurnRun::new);
+    copy.add(sequences.leases().all(), StateChunk.LeaseRun::new);
     copy.add(sequences.all(), StateChunk.SequenceRun::new);
     copy.add(tables.all(), StateChunk.TableRun::new);
     past.addTo(copy);

@@ -46,6 +46,7 @@ final class PublishedTables {
   private static final Shown ABSENT = new Shown(0, 0, null, LockHistory.EMPTY, 0);
 
   private final KeyBuckets buckets;
+  private final GrantedLeases leases;
 
   /** Oldest first. Only the applying thread uses it. */
   private final Queue<Shown> recent = new ArrayDeque<>();
@@ -63,7 +64,8 @@ final class PublishedTables {
   /** Tables can be read as they were at this position and later. */
   private volatile long keptFrom;
 
-  PublishedTables(KeyBuckets buckets) {
+  PublishedTables(KeyBuckets buckets, GrantedLeases leases) {
+    this.leases = leases;
     this.buckets = buckets;
   }
 
@@ -154,7 +156,10 @@ final class PublishedTables {
               id -> shownAt(at, id).head,
               id -> shownAt(at, id).locks,
               id -> shownAt(at, id).lineageSince,
-              this::unchangedSince);
+              question ->
+                  ReadPoint.isAboutLeases(question)
+                      ? leases.lineage(ReadPoint.tableOf(question))
+                      : unchangedSince(question));
       if (keptFrom <= at) {
         return point;
       }

@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.SequenceLease;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,7 +18,8 @@ import turntable.catalog.api.SequenceRequest.Holder;
 import turntable.catalog.api.SequenceState;
 
 /**
- * The state of each sequence that has been used. Every node draws from here, and caches nothing.
+ * The state of each sequence that has been used. That of one which is leased is after the last value
+ * that its holder may draw.
  */
 final class Sequences {
   /** An alteration that is not committed, with what its transaction has drawn since. */
@@ -94,6 +96,16 @@ final class Sequences {
   private final IdMap<Stored> byId = new IdMap<>(Stored::id);
   private final IdMap<Origin> origins = new IdMap<>(Origin::id);
   private final IdMap<Turns> turns = new IdMap<>(Turns::id);
+
+  private final GrantedLeases leases = new GrantedLeases();
+
+  GrantedLeases leases() {
+    return leases;
+  }
+
+  void seizeLeases() {
+    leases.all().forEach(each -> leases.end(each.id(), new SequenceRequest.EndLease(each.granted(), null)));
+  }
 
   Stream<Turns> turns() {
     return turns.copy().sorted(Comparator.comparingLong(Turns::id));
@@ -194,7 +206,24 @@ final class Sequences {
     }
     SequenceState state = sequence.seenBy(own);
     Holder claim = sequence.claim();
+    SequenceLease lease = leases.held(sequence.id());
     return switch (request.action()) {
+      case SequenceRequest.EndLease end -> {
+        SequenceState ended = leases.end(sequence.id(), end);
+        if (ended == null) {
+          yield new SequenceReply.Moved();
+        }
+        put(sequence.with(0, ended));
+        yield done(sequence, 0, ended, 0);
+      }
+      case SequenceRequest.Lease wish when claim == null && sequence.altered().isEmpty() -> {
+        SequenceLease held = leases.grant(sequence.id(), state, wish);
+        put(sequence.with(0, held.start().after(held.reserved())));
+        yield leased(sequence, held);
+      }
+      case SequenceRequest.Lease wish ->
+          apply(request.with(new SequenceRequest.Draw(wish.wanted())), counting, counted, once);
+      case SequenceRequest.Action _ when lease != null -> leased(sequence, lease);
       case SequenceRequest.Read _ -> done(sequence, own, state, 0);
       case SequenceRequest.Release(long alteration) -> {
         if (sequence.indexOf(alteration) >= 0) {
@@ -262,6 +291,11 @@ final class Sequences {
         state, drawn, alterations(sequence.id()), origin(sequence, own), 0);
   }
 
+  private SequenceReply leased(Stored sequence, SequenceLease lease) {
+    long id = sequence.id();
+    return new SequenceReply.Leased(id, lease, alterations(id), origin(sequence, 0), turn(id));
+  }
+
   private void hold(Stored sequence, Altered next, boolean counting) {
     List<Altered> altered = new ArrayList<>(sequence.altered());
     altered.add(next);
@@ -294,6 +328,10 @@ final class Sequences {
       if (change instanceof EntryChange.Draw draw && !allows(draw)) {
         return new Outcome.Rejected(Outcome.Reason.SCHEMA, draw.sequenceId());
       }
+      if (change instanceof EntryChange.RequireLineage(long id, long lineage)
+          && leases.lineage(id) != lineage) {
+        return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
+      }
       if (change instanceof EntryChange.RequireUnaltered(long id, long seen)
           && alterations(id) != seen) {
         return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
@@ -307,6 +345,7 @@ final class Sequences {
     return sequence != null
         && sequence.altered().isEmpty()
         && sequence.claim() == null
+        && leases.held(sequence.id()) == null
         && sequence.committed().equals(draw.from())
         && draw.from().available(draw.count()) == draw.count();
   }
@@ -333,6 +372,7 @@ final class Sequences {
 
   void forgetDroppedBefore(long horizon) {
     byId.removeIf(sequence -> sequence.droppedAt() != 0 && sequence.droppedAt() < horizon);
+    leases.keepOnly(byId::contains);
     counts.removeIf(count -> !byId.contains(count.id()));
     turns.removeIf(count -> !byId.contains(count.id()));
     origins.removeIf(origin -> !byId.contains(origin.id()));

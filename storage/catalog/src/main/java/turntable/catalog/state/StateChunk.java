@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.SequenceLease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,9 @@ public sealed interface StateChunk {
 
   @Since(SequenceRequest.GiveBack.SINCE_VERSION)
   record TurnRun(List<Sequences.Turns> turns) implements StateChunk {}
+
+  @Since(SequenceLease.SINCE_VERSION)
+  record LeaseRun(List<GrantedLeases.OfSequence> sequences) implements StateChunk {}
 
   /** A snapshot holds no announcement, but says up to where one may be missing. */
   @Since(5)

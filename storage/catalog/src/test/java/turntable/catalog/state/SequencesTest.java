@@ -1,5 +1,7 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.SequenceLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -92,6 +94,35 @@ class SequencesTest {
 
   private static SequenceRequest.GiveBack lastOf(SequenceReply.Done drawn, int count) {
     return new SequenceRequest.GiveBack(drawn.state().last(), count, drawn.turn());
+  }
+
+  private SequenceLease lease(long holder, long number, long drawn) {
+    SequenceLease.Holder node = new SequenceLease.Holder(HOLDER.proxy(), holder);
+    return ((SequenceReply.Leased) use(0, new SequenceRequest.Lease(node, number, drawn, 32, 1)))
+        .lease();
+  }
+
+  @Test
+  void aLeaseKeepsOthersOffUntilItsOwnEnd() {
+    assertThat(lease(1, 0, 0).reserved()).isEqualTo(32);
+    assertThat(lease(2, 1, 20)).as("another's wish").isEqualTo(lease(1, 0, 0));
+    assertThat(lease(1, 1, 80).reserved()).as("up to the limit").isEqualTo(91);
+    assertThat(use(0, new SequenceRequest.Draw(1))).isInstanceOf(SequenceReply.Leased.class);
+    use(0, new SequenceRequest.EndLease(1, 2L));
+    assertThat(next(0)).isEqualTo(120);
+    assertThat(lease(1, 1, 80).reserved()).as("a late wish for more").isEqualTo(32);
+    use(0, new SequenceRequest.EndLease(1, 2L));
+    assertThat(use(0, new SequenceRequest.Read())).isInstanceOf(SequenceReply.Leased.class);
+  }
+
+  @Test
+  void aSeizedLeaseSkipsItsValuesAndIsConfirmedNoMore() {
+    long lineage = lease(1, 0, 0).lineage();
+    long[] question = {ReadPoint.aboutLeases(ID)};
+    assertThat(state.readPoint(question).confirmsLease(ID, lineage)).isTrue();
+    state.seizeLeases();
+    assertThat(next(0)).isEqualTo(420);
+    assertThat(state.readPoint(question).confirmsLease(ID, lineage)).isFalse();
   }
 
   @Test

@@ -152,6 +152,16 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aSequencesValuesRiseAndNeverRepeat() throws Exception {
+    long count = Long.getLong("simulation.count", 12);
+    List<String> report = simulate(SequenceSeeds.class, Long.getLong("simulation.first", 0), count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst())
+        .startsWith("0 of " + count + " seeds failed")
+        .contains("Draw=", "End=", "PIECE=", "runs without a gap=");
+  }
+
+  @Test
   void listenersHearEachCommitOnceAndInOrder() throws Exception {
     long count = Long.getLong("simulation.count", 6);
     List<String> report = simulate(NotifySeeds.class, Long.getLong("simulation.first", 0), count);

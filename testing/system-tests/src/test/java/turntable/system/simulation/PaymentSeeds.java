@@ -11,7 +11,7 @@ import turntable.engineapi.Request;
  */
 public final class PaymentSeeds {
   /**
-   * From this seed on no payment goes statement by statement, so commits draw their own serials.
+   * From this seed on no payment goes statement by statement.
    */
   static final long ONLY_PIECES = 1L << 40;
 

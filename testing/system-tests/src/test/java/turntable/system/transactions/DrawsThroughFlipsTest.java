@@ -68,13 +68,26 @@ class DrawsThroughFlipsTest extends TappedCluster {
   }
 
   @Test
-  @ExpectedToFail("shared-serials")
   void aPieceWhoseSequenceOthersUse() {
     String add = "INSERT INTO log DEFAULT VALUES";
     String piece = add + "; " + add;
     one.must(piece, "SELECT nextval('log_id_seq')", piece);
     flipDuringCommitOf(piece, "log");
     assertThat(one.must("SELECT max(id) FROM log")).isEqualTo("7");
+  }
+
+  @Test
+  @ExpectedToFail("shared-serials")
+  void aPieceWhoseSequenceAnotherWriterHolds() {
+    String add = "INSERT INTO other DEFAULT VALUES";
+    String piece = add + "; " + add;
+    one.must(
+        "CREATE TABLE other (id int PRIMARY KEY DEFAULT nextval('log_id_seq'))",
+        "ALTER TABLE log SET ENGINE b",
+        "INSERT INTO log DEFAULT VALUES",
+        piece);
+    flipDuringCommitOf(piece, "other");
+    assertThat(one.must("SELECT max(id) FROM other")).isEqualTo("5");
   }
 
   private void flipDuringCommitOf(String sql, String table) {

@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import turntable.engineapi.SequenceProtocol.Claimant;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -145,6 +146,16 @@ final class Arrival {
   /** Whether it has several tables here, of which its proxy has not lately written all. */
   boolean mayFetchUnderLock() {
     return writers.size() > 1 && piece().tables().getFirst().definition() != null;
+  }
+
+  /** The table for which a step draws from a sequence. */
+  Claimant claimantAt(int index) {
+    Execution step = step(index);
+    Piece.Table table =
+        step.statement().program() instanceof Program.Write<?> write
+            ? piece().table(step.relation(write.target()).id())
+            : piece().tables().getFirst();
+    return Claimant.of(table.target());
   }
 
   Execution step(int index) {

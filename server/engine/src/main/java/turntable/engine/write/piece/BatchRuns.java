@@ -42,7 +42,7 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     }
     if (run.hasAnswers()) {
       run.tables().forEach(PieceTable::publish);
-      run.noteGuesses(serials.sinceMark());
+      run.noteMarks(serials.marks());
     } else {
       serials.backToMark();
     }
@@ -75,16 +75,11 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     loan.tables().forEach(table -> table.prepareToCommit(services.ids()::next));
   }
 
-  /** A piece whose plan, rights or routes are out of date must draw nothing. */
+  /** A piece whose plan, rights or routes are out of date must draw nothing for good. */
   List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
-    return serials.hasGuessed() ? premisesOf(runs) : List.of();
-  }
-
-  /** What those of the runs rest on that use a sequence. */
-  List<EntryChange> premisesOf(Collection<PieceRun> runs) {
     Set<EntryChange> all = new LinkedHashSet<>();
     for (PieceRun run : runs) {
-      if (run.hasAnswers() && !run.requirements().isEmpty()) {
+      if (run.hasAnswers() && !run.marks().isEmpty()) {
         all.addAll(run.arrival().piece().premises());
         for (Piece.Table table : run.arrival().piece().tables()) {
           all.add(new EntryChange.RequireEpoch(table.id(), table.target().head().route().epoch()));

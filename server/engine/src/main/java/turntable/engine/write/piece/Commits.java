@@ -45,13 +45,19 @@ final class Commits {
     for (int i = 0; i < runs.size(); i++) {
       try {
         PieceRun run = runs.get(i);
-        outcomes.add(commit(run));
+        outcomes.add(
+            commit(run)
+                .whenComplete((outcome, _) -> {
+                  if (!(outcome instanceof Outcome.Rejected)) {
+                    serials.keep(run);
+                  }
+                }));
       } catch (RuntimeException | Error failure) {
         if (!(failure instanceof AgainException)) {
+          serials.keep(runs.get(i));
           runs.get(i).arrival().reply().complete(replyTo(new Outcome.Unknown()));
           outcomes.add(CompletableFuture.completedFuture(new Outcome.Unknown()));
         }
-        serials.noteLost(new Outcome.Unknown());
         // The later ones ran on this one's rows.
         runs.subList(i, runs.size())
             .forEach(run -> run.arrival().reply().completeExceptionally(failure));
@@ -107,7 +113,6 @@ final class Commits {
     run.tables().forEach(table -> traces.add(table.trace()));
     List<EntryChange> conditions = new ArrayList<>(run.arrival().piece().premises());
     conditions.addAll(run.requirements());
-    conditions.addAll(serials.leftTo(run));
     conditions.addAll(theirs.conditions());
     return own -> {
       List<Part> parts = new ArrayList<>(own);
@@ -151,11 +156,7 @@ final class Commits {
   }
 
   private void endLoan() {
-    outcomes.stream()
-        .map(CompletableFuture::join)
-        .filter(outcome -> !(outcome instanceof Outcome.Committed))
-        .findFirst()
-        .ifPresent(serials::noteLost);
+    serials.end();
     loan.tables().forEach(table -> table.writer().head().settleSoon());
     if (isInDoubt() && loan.tables().stream().anyMatch(BorrowedTable::keepsLocks)) {
       loan.endInDoubt();

@@ -85,12 +85,9 @@ final class GuestBatch {
     if (turn.drawn()) {
       batch.loan().noteDraw();
     }
-    if (turn.draws()) {
-      batch.serials().leaveNoneToCommits();
-    }
     boolean runsAgain =
         !turn.draws()
-            || !batch.serials().drawGuessed(batch.premisesOfDraws(runs.values())).getAsBoolean();
+            || !batch.serials().drawGuessed(() -> batch.premisesOfDraws(runs.values())).getAsBoolean();
     if (runsAgain) {
       runs.clear();
       batch.startOver();
@@ -151,7 +148,7 @@ final class GuestBatch {
     return new Partnership.Seal(
         parts,
         run.tables().stream().map(PieceTable::trace).toList(),
-        Stream.concat(run.requirements().stream(), batch.serials().leftTo(run).stream()).toList(),
+        run.requirements(),
         run.tables().stream().anyMatch(table -> !table.isWritten() && table.restsOnBatch()));
   }
 
@@ -163,7 +160,7 @@ final class GuestBatch {
     long position = runs.isEmpty() ? 0 : EngineProtocol.Finish.IN_DOUBT;
     Map<Long, EngineProtocol.Made> newest = new HashMap<>();
     try {
-      settleDraws(end.commits());
+      settleDraws(end);
       takeIn(end.commits())
           .forEach((writer, version) ->
               newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
@@ -180,26 +177,15 @@ final class GuestBatch {
         .count();
   }
 
-  /** The leader does not say why a commit is missing, so the sequences must show that. */
-  private void settleDraws(List<Partnership.Made> commits) {
-    Set<Long> made = commits.stream().map(Partnership.Made::id).collect(Collectors.toSet());
-    Map<Long, EntryChange.Draw> firstMissed = new HashMap<>();
-    boolean allDrawn = true;
-    for (Map.Entry<Long, PieceRun> each : runs.entrySet()) {
-      List<EntryChange.Draw> draws = batch.serials().leftTo(each.getValue());
-      if (!draws.isEmpty() && !made.contains(each.getKey())) {
-        allDrawn = false;
-        if (sealed.containsKey(each.getKey())) {
-          draws.forEach(draw -> firstMissed.putIfAbsent(draw.sequenceId(), draw));
-        }
+  /** The leader says nothing of a piece that wrote nothing, so that one's values stay drawn. */
+  private void settleDraws(Partnership.End end) {
+    Set<Long> made = end.commits().stream().map(Partnership.Made::id).collect(Collectors.toSet());
+    runs.forEach((id, run) -> {
+      if (end.inDoubt() || made.contains(id) || !sealed.containsKey(id)) {
+        batch.serials().keep(run);
       }
-    }
-    if (!allDrawn || !batch.serials().reserve()) {
-      batch.serials().noteLost(new Outcome.Unknown());
-    }
-    firstMissed
-        .values()
-        .forEach(guess -> batch.serials().noteIfWrong(guess, batch.premisesOf(runs.values())));
+    });
+    batch.serials().end();
   }
 
   /** Returns the last version that the commits gave each table. */

@@ -99,15 +99,6 @@ final class Partner {
     return answer.ranAgain();
   }
 
-  /** Whether any of its seals has its commit draw. All the runs with answers must have one. */
-  boolean leavesDraws(List<PieceRun> runs) {
-    return exists()
-        && runs.stream()
-            .filter(PieceRun::hasAnswers)
-            .flatMap(run -> sealOf(run.arrival()).conditions().stream())
-            .anyMatch(EntryChange.Draw.class::isInstance);
-  }
-
   /** Whether any of its runs rests on guessed values that it must draw first. */
   boolean hasGuessed(List<PieceRun> runs) {
     return exists()

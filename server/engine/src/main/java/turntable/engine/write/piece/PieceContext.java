@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import turntable.engine.sequence.SequenceLeases;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Objects;
@@ -25,17 +26,17 @@ record PieceContext(
     Waits waits,
     Address self,
     Set<Long> borrowers,
-    KnownSequences sequences,
+    SequenceLeases leases,
     Cache<TableWriter, GuestBatch.GuestChain> guestChains) {
 
-  PieceContext(Services services, Transactions transactions, Waits waits, Address self) {
+  PieceContext(Services services, Transactions transactions, Waits waits, Address self, SequenceLeases leases) {
     this(
         services,
         transactions,
         waits,
         self,
         ConcurrentHashMap.newKeySet(),
-        new KnownSequences(services.catalog()),
+        leases,
         Caffeine.newBuilder().weakKeys().executor(Runnable::run).build());
   }
 
@@ -53,9 +54,6 @@ record PieceContext(
    * side.
    */
   Function<Piece.Table, TableWriter> opening(Piece piece, boolean atPartner) {
-    if (piece.partner() == null && isToBeOpened(piece.tables().getFirst())) {
-      sequences.askAhead(KnownSequences.Lead.of(piece));
-    }
     piece.tables().stream()
         .filter(table -> table.atPartner() == atPartner)
         .skip(1)

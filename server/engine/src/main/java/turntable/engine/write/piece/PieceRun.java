@@ -76,7 +76,7 @@ final class PieceRun implements Speculation {
   /** Whether a row had a guessed value in its key, which ON CONFLICT may have passed over. */
   private boolean metGuess;
 
-  private List<EntryChange.Draw> guesses = List.of();
+  private List<Serials.Mark> marks = List.of();
   private Piece.@Nullable Orphan orphan;
   private @Nullable Stop ownStop;
   private @Nullable Throwable refusal;
@@ -201,19 +201,18 @@ final class PieceRun implements Speculation {
     return byTime.values().stream().flatMap(List::stream).toList();
   }
 
-  List<EntryChange.Draw> guesses() {
-    return guesses;
+  List<Serials.Mark> marks() {
+    return marks;
   }
 
-  void noteGuesses(List<EntryChange.Draw> draws) {
-    guesses = draws;
+  void noteMarks(List<Serials.Mark> reached) {
+    marks = reached;
   }
 
   /** What the commit requires of the sequences that were drawn from here. */
   List<EntryChange> requirements() {
-    List<EntryChange> all = new ArrayList<>(1);
-    outputs.forEach(output ->
-        output.drawn().forEach(last -> all.add(serials.requirementOf(last.sequenceId()))));
+    List<EntryChange> all = new ArrayList<>(2);
+    marks.forEach(mark -> all.addAll(serials.requirementsOf(mark.sequenceId())));
     return all;
   }
 
@@ -479,8 +478,7 @@ final class PieceRun implements Speculation {
 
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
-    SequenceRef.Drawn values =
-        serials.take(sequence, count, KnownSequences.Lead.of(arrival.piece()));
+    SequenceRef.Drawn values = serials.take(sequence, count, () -> arrival.claimantAt(position / 2));
     drawn = new ArrayList<>(drawn);
     drawn.removeIf(last -> last.sequenceId() == sequence.id());
     drawn.add(new Reply.LastValue(sequence.id(), values.last(), 0));

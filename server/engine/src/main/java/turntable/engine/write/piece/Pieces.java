@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import turntable.engine.sequence.SequenceLeases;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +25,10 @@ public final class Pieces {
   /** A lane is here only while it has work. */
   private final Map<Lane.Key, Lane> lanes = new ConcurrentHashMap<>();
 
-  public Pieces(Services services, Transactions transactions, Waits waits, Address self) {
-    this.context = new PieceContext(services, transactions, waits, self);
+  public Pieces(Services services, Transactions transactions, Waits waits, Address self, SequenceLeases leases) {
+    this.context = new PieceContext(services, transactions, waits, self, leases);
     this.guests = new GuestBatches(context);
-    this.warmUp = new WarmUp(new PieceContext(services, transactions, waits, self));
+    this.warmUp = new WarmUp(new PieceContext(services, transactions, waits, self, leases.takingNone()));
   }
 
   public GuestBatches guests() {

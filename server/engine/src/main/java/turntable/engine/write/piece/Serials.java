@@ -1,9 +1,17 @@
 package turntable.engine.write.piece;
 
+import turntable.engineapi.SequenceProtocol.Claimant;
+import turntable.engineapi.SequenceClient;
+import turntable.engine.sequence.Taken;
+import turntable.engine.sequence.SequenceLeases;
+import turntable.engine.run.Services;
+import turntable.catalog.api.SequenceRequest;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
-import turntable.catalog.api.Outcome;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceState;
 import turntable.engine.run.AgainException;
@@ -24,9 +31,8 @@ import turntable.sql.type.SequenceRef;
  * as they used, while it still has their locks, and runs again if the guess was wrong. So values
  * follow the order of every locked row, and a piece that fails before its draw leaves no gap.
  *
- * <p>While nobody else uses its sequences, it draws nothing ahead. Each commit draws its own
- * values, and is rejected if the guess was wrong. That saves a commit of the log, and leaves no gap
- * at a flip.
+ * <p>Under the sequence's lease a draw takes no trip, and the values of a piece whose commit is
+ * rejected go to the next.
  */
 final class Serials {
   /** More values than other nodes draw between two batches. */
@@ -34,61 +40,70 @@ final class Serials {
 
   private static final class Supply {
     final SequenceRef sequence;
-    final KnownSequences.Lead lead;
+    final Claimant claimant;
     final List<SequenceRef.Drawn> drawn = new ArrayList<>(1);
+    final List<Taken> draws = new ArrayList<>(1);
     int drawnCount;
     int used;
     int usedAtMark;
-    int reserved;
-    long alterations;
+
+    /** How many of the drawn values a client may have been shown. */
+    final AtomicInteger kept = new AtomicInteger();
+
+    /** What commits require, as of the first draw. */
+    volatile List<EntryChange> requirements = List.of();
 
     /** Where the guesses go on from. Null if another transaction has the sequence. */
     @Nullable SequenceState state;
 
-    /** What this batch last learnt of it, or told the other batches. */
-    KnownSequences.@Nullable Standing known;
-
-    Supply(SequenceRef sequence, KnownSequences.Lead lead) {
-      this.lead = lead;
+    Supply(SequenceRef sequence, Claimant claimant) {
       this.sequence = sequence;
+      this.claimant = claimant;
+    }
+
+    int undrawn() {
+      return state == null ? 0 : used - drawnCount;
+    }
+
+    boolean isAsGuessed(Taken taken) {
+      return taken.reply() instanceof SequenceReply.Done done
+          && done.drawn() == undrawn()
+          && done.state().equals(requireNonNull(state).after(undrawn()));
     }
   }
 
-  private final PieceContext context;
-  private final Map<Long, Supply> supplies = new ConcurrentHashMap<>(2);
+  /** How many of a sequence's values the batch has used by the end of one piece. */
+  record Mark(long sequenceId, int used) {}
 
+  private final SequenceLeases leases;
+  private final Map<Long, Supply> supplies = new ConcurrentHashMap<>(2);
   private boolean guessesFar;
   private boolean knownWrong;
-
-  private boolean mayLeaveToCommits = true;
-  private boolean drawsAhead;
-  private boolean hasAskedAgain;
+  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
 
   Serials(PieceContext context) {
-    this.context = context;
+    this.leases = context.leases();
   }
 
-  SequenceRef.Drawn take(SequenceRef sequence, int count, KnownSequences.Lead lead) {
+  SequenceRef.Drawn take(SequenceRef sequence, int count, Supplier<Claimant> claimant) {
     if (sequence.cache() != 1) {
       // The values that a session has in hand are at its proxy.
       throw AgainException.stepByStep();
     }
-    Supply supply = supplies.computeIfAbsent(sequence.id(), _ -> open(sequence, lead));
+    Supply supply = supplies.computeIfAbsent(sequence.id(), _ -> open(sequence, claimant.get()));
     SequenceRef.Drawn values = next(supply, count);
     supply.used += values.count();
     return values;
   }
 
-  private Supply open(SequenceRef sequence, KnownSequences.Lead lead) {
-    Supply supply = new Supply(sequence, lead);
-    supply.known = context.sequences().find(sequence.id(), lead);
-    if (supply.known == null) {
-      takeIn(supply, Transport.await(context.sequences().ask(sequence, lead)));
+  private Supply open(SequenceRef sequence, Claimant claimant) {
+    Supply supply = new Supply(sequence, claimant);
+    SequenceReply.Done guess = leases.guess(sequence.id());
+    if (guess == null) {
+      takeIn(supply, draw(supply, 0, List.of()));
     } else {
-      supply.state = supply.known.state();
-      supply.alterations = supply.known.alterations();
+      supply.state = guess.state();
     }
-    mayLeaveToCommits &= !context.sequences().isShared(sequence.id());
     return supply;
   }
 
@@ -102,7 +117,7 @@ final class Serials {
     }
     SequenceState state = supply.state;
     if (state == null || state.available((long) skipped + count) < (long) skipped + count) {
-      context.sequences().forget(supply.sequence.id());
+      leases.forgetGuess(supply.sequence.id());
       throw new AgainException(Reply.Why.WOULD_WAIT);
     }
     SequenceState after = state.after((long) skipped + count);
@@ -151,36 +166,9 @@ final class Serials {
     return supplies.containsKey(sequenceId);
   }
 
-  private boolean leavesToCommits() {
-    return mayLeaveToCommits && !knownWrong && !guessesFar;
-  }
-
-  /**
-   * Once, in place of drawing ahead from sequences that are not known to be shared, it forgets
-   * where they stand. The batch must then run again.
-   */
-  boolean guessesAnew() {
-    if (hasAskedAgain
-        || drawsAhead
-        || !hasGuessed()
-        || supplies.keySet().stream().anyMatch(context.sequences()::isShared)) {
-      return false;
-    }
-    supplies.keySet().forEach(context.sequences()::forget);
-    supplies.clear();
-    hasAskedAgain = true;
-    mayLeaveToCommits = true;
-    return true;
-  }
-
-  void leaveNoneToCommits() {
-    mayLeaveToCommits = false;
-  }
-
   /** Whether it has values to draw before it commits. */
   boolean hasGuessed() {
-    return !leavesToCommits()
-        && supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
+    return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
   }
 
   boolean hasGuessedSinceMark() {
@@ -188,70 +176,38 @@ final class Serials {
         .anyMatch(supply -> supply.used > Math.max(supply.usedAtMark, supply.drawnCount));
   }
 
-  /** The guessed values of the last piece. */
-  List<EntryChange.Draw> sinceMark() {
-    List<EntryChange.Draw> draws = new ArrayList<>(supplies.size());
-    supplies.forEach(
-        (id, supply) -> {
-          if (mayLeaveToCommits && supply.used > supply.usedAtMark) {
-            draws.add(
-                new EntryChange.Draw(
-                    id,
-                    requireNonNull(supply.state).after(supply.usedAtMark),
-                    supply.used - supply.usedAtMark));
-          }
-        });
-    return draws;
+  /** For the sequences that the last piece has used. */
+  List<Mark> marks() {
+    List<Mark> marks = new ArrayList<>(supplies.size());
+    supplies.forEach((id, supply) -> {
+      if (supply.used > supply.usedAtMark) {
+        marks.add(new Mark(id, supply.used));
+      }
+    });
+    return marks;
   }
 
-  /**
-   * Call it last before the commits are sent. False if another batch has guessed the same values.
-   * This one must then draw ahead.
-   */
-  boolean reserve() {
+  /** For a run whose answers may reach its client. Any thread may call it. */
+  void keep(PieceRun run) {
+    for (Mark mark : run.marks()) {
+      requireNonNull(supplies.get(mark.sequenceId())).kept.accumulateAndGet(mark.used(), Math::max);
+    }
+  }
+
+  /** Once no further run will be kept, gives back the values after the last that was. */
+  void end() {
+    var _ = underWay.whenComplete((_, _) -> giveBackUnkept());
+  }
+
+  private void giveBackUnkept() {
     for (Supply supply : supplies.values()) {
-      if (mayLeaveToCommits && supply.used > supply.reserved) {
-        supply.known =
-            context
-                .sequences()
-                .advance(
-                    supply.sequence.id(),
-                    requireNonNull(supply.known),
-                    supply.used - supply.reserved);
-        supply.reserved = supply.used;
-        mayLeaveToCommits = supply.known != null;
+      int before = supply.drawnCount;
+      for (Taken taken : supply.draws.reversed()) {
+        int count = ((SequenceReply.Done) taken.reply()).drawn();
+        before -= count;
+        taken.keeper().accept(Math.clamp(supply.kept.get() - before, 0, count));
       }
     }
-    return !hasGuessed();
-  }
-
-  /** What a run's commit must draw. */
-  List<EntryChange.Draw> leftTo(PieceRun run) {
-    return drawsAhead ? List.of() : run.guesses();
-  }
-
-  /** For a commit that has not applied, or may not have. Any thread may call it. */
-  void noteLost(Outcome outcome) {
-    for (long id : supplies.keySet()) {
-      context.sequences().forget(id);
-      if (outcome instanceof Outcome.Rejected(var _, long blamed) && blamed == id) {
-        context.sequences().noteShared(id);
-      }
-    }
-  }
-
-  /** For a guess whose commit has not applied. It does not block. */
-  void noteIfWrong(EntryChange.Draw guess, List<EntryChange> premises) {
-    Supply supply = requireNonNull(supplies.get(guess.sequenceId()));
-    var _ =
-        ask(supply, 0, premises)
-            .thenAccept(
-                reply -> {
-                  if (reply instanceof SequenceReply.Done done
-                      && !done.state().equals(guess.from())) {
-                    context.sequences().noteShared(guess.sequenceId());
-                  }
-                });
   }
 
   /** Leaves the last piece's values to the next. */
@@ -269,62 +225,107 @@ final class Serials {
   /** Learns where the sequences stand, and draws nothing. */
   void catchUp() {
     knownWrong = true;
-    supplies.values().forEach(supply -> takeIn(supply, Transport.await(ask(supply, 0, List.of()))));
+    supplies.values().forEach(supply -> takeIn(supply, draw(supply, 0, List.of())));
+  }
+
+  /** Draws the guessed values if they are right and take no trip. Otherwise it draws none. */
+  boolean drawIfInHand() {
+    if (knownWrong || guessesFar) {
+      return false;
+    }
+    Map<Supply, Taken> all = new LinkedHashMap<>(2);
+    for (Supply supply : supplies.values()) {
+      if (supply.undrawn() > 0) {
+        Taken taken = drawInHand(supply);
+        if (taken != null) {
+          all.put(supply, taken);
+        }
+        if (taken == null || !supply.isAsGuessed(taken)) {
+          all.values().forEach(each -> each.keeper().accept(0));
+          return false;
+        }
+      }
+    }
+    all.forEach(this::takeIn);
+    return true;
   }
 
   /** Starts to draw the values that were guessed. The result waits, and tells if all were right. */
-  BooleanSupplier drawGuessed(List<EntryChange> premises) {
-    mayLeaveToCommits = leavesToCommits();
-    if (mayLeaveToCommits) {
-      return () -> true;
-    }
-    drawsAhead = true;
-    Map<Supply, CompletableFuture<SequenceReply>> asked = new HashMap<>(2);
+  BooleanSupplier drawGuessed(Supplier<List<EntryChange>> premises) {
+    boolean mayBeRight = !knownWrong && !guessesFar;
+    List<CompletableFuture<Boolean>> right = new ArrayList<>(2);
     for (Supply supply : supplies.values()) {
-      if (supply.used > supply.drawnCount && supply.state != null) {
-        asked.put(supply, ask(supply, supply.used - supply.drawnCount, premises));
+      if (supply.undrawn() > 0) {
+        Taken taken = drawInHand(supply);
+        right.add(
+            taken != null
+                ? CompletableFuture.completedFuture(takeIn(supply, taken))
+                : drawAfar(supply, premises.get()));
       }
     }
+    underWay = CompletableFuture.allOf(right.toArray(CompletableFuture[]::new));
     return () -> {
-      boolean right = !knownWrong && !guessesFar;
-      for (Map.Entry<Supply, CompletableFuture<SequenceReply>> each : asked.entrySet()) {
-        Supply supply = each.getKey();
-        SequenceState guessed = requireNonNull(supply.state).after(supply.used - supply.drawnCount);
-        takeIn(supply, Transport.await(each.getValue()));
-        if (!guessed.equals(supply.state)) {
-          context.sequences().noteShared(supply.sequence.id());
-        }
-        right &= guessed.equals(supply.state) && supply.used == supply.drawnCount;
-      }
-      return right;
+      Transport.await(underWay);
+      return mayBeRight && right.stream().allMatch(CompletableFuture::join);
     };
   }
 
-  private CompletableFuture<SequenceReply> ask(
-      Supply supply, int count, List<EntryChange> premises) {
-    return context.sequences().draw(supply.sequence, count, premises);
+  private @Nullable Taken drawInHand(Supply supply) {
+    return leases.drawInHand(supply.sequence.id(), supply.undrawn(), supply.claimant);
   }
 
-  private void takeIn(Supply supply, SequenceReply reply) {
-    if (reply instanceof SequenceReply.Moved) {
+  private CompletableFuture<Boolean> drawAfar(Supply supply, List<EntryChange> premises) {
+    return CompletableFuture.supplyAsync(
+        () -> takeIn(supply, draw(supply, supply.undrawn(), premises)), Thread::startVirtualThread);
+  }
+
+  private Taken draw(Supply supply, int count, List<EntryChange> premises) {
+    return leases.draw(
+        SequenceClient.request(supply.sequence, 0, false, new SequenceRequest.Draw(count)),
+        premises,
+        supply.claimant,
+        true,
+        Services.catalogDeadline());
+  }
+
+  /** Returns whether these are the values that were guessed. */
+  private boolean takeIn(Supply supply, Taken taken) {
+    if (taken.reply() instanceof SequenceReply.Moved) {
       throw AgainException.overtaken();
     }
+    boolean asGuessed = supply.state != null && supply.isAsGuessed(taken);
     supply.state = null;
-    if (reply instanceof SequenceReply.Done done) {
-      if (supply.drawnCount == 0 && supply.reserved == 0) {
-        supply.alterations = done.alterations();
-      }
+    if (taken.reply() instanceof SequenceReply.Done done) {
       supply.state = done.state();
-      supply.drawn.add(endingAt(done.state(), done.drawn()));
-      supply.drawnCount += done.drawn();
-      supply.known = new KnownSequences.Standing(done.state(), done.alterations(), supply.lead);
-      context.sequences().put(supply.sequence.id(), supply.known);
+      if (done.drawn() > 0) {
+        add(supply, done, taken);
+      } else {
+        taken.keeper().accept(0);
+      }
     }
+    return asGuessed;
   }
 
-  /** An alteration does not wait for a piece. If it comes first, this has the piece run again. */
-  EntryChange requirementOf(long sequenceId) {
-    return new EntryChange.RequireUnaltered(
-        sequenceId, requireNonNull(supplies.get(sequenceId)).alterations);
+  private static void add(Supply supply, SequenceReply.Done done, Taken taken) {
+    long id = supply.sequence.id();
+    // An alteration does not wait for a piece. If it comes first, the piece runs again.
+    List<EntryChange> required = new ArrayList<>(supply.requirements);
+    if (required.isEmpty()) {
+      required.add(new EntryChange.RequireUnaltered(id, done.alterations()));
+    }
+    if (taken.lineage() != 0 && required.size() == 1) {
+      required.add(new EntryChange.RequireLineage(id, taken.lineage()));
+    }
+    supply.requirements = required;
+    SequenceRef.Drawn values = endingAt(done.state(), done.drawn());
+    boolean follows = !supply.drawn.isEmpty() && supply.drawn.getLast().leadsTo(values);
+    supply.drawn.add(follows ? supply.drawn.removeLast().plus(values) : values);
+    supply.draws.add(taken);
+    supply.drawnCount += done.drawn();
+  }
+
+  /** What a commit must require if it has values of the sequence. */
+  List<EntryChange> requirementsOf(long sequenceId) {
+    return requireNonNull(supplies.get(sequenceId)).requirements;
   }
 }

@@ -7,7 +7,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Outcome;
 import turntable.engine.run.AgainException;
 import turntable.net.EagerThreads;
 
@@ -75,12 +74,12 @@ final class SlicedBatch {
     List<PieceRun> runs = new ArrayList<>(slice.size());
     for (Arrival piece : slice) {
       PieceRun run = batch.next(piece, Counterpart.UNHEARD);
-      if ((run.hasAnswers() && run.isInDoubt()) || batch.serials().hasGuessed()) {
+      if (run.hasAnswers() && run.isInDoubt()) {
         return null;
       }
       runs.add(run);
     }
-    return batch.serials().reserve() ? runs : null;
+    return batch.serials().drawIfInHand() ? runs : null;
   }
 
   private boolean finish(List<PieceRun> runs, CompletableFuture<Boolean> earlier) {
@@ -94,7 +93,6 @@ final class SlicedBatch {
       return commits.send(runs);
     } catch (RuntimeException | Error failure) {
       earlier.join();
-      batch.serials().noteLost(new Outcome.Unknown());
       runs.forEach(run -> run.arrival().reply().completeExceptionally(failure));
       return false;
     }

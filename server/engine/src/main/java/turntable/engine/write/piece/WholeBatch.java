@@ -161,23 +161,16 @@ final class WholeBatch {
 
   /** False if the batch has had to run again. */
   private boolean drawAndForetell() {
-    if (batch.serials().guessesAnew()) {
-      runAll();
-      return false;
-    }
-    // If only one writer drew ahead, the other's wrong guess would cost its values.
-    boolean ahead = partner.hasGuessed(runs) || batch.serials().hasGuessed();
-    boolean partnerDraws = partner.hasGuessed(runs) || (ahead && partner.leavesDraws(runs));
-    if (ahead) {
-      batch.serials().leaveNoneToCommits();
+    boolean partnerDraws = partner.hasGuessed(runs);
+    if (partnerDraws || batch.serials().hasGuessed()) {
       batch.loan().noteDraw();
     }
-    BooleanSupplier guessedRight = batch.serials().drawGuessed(batch.premisesOfDraws(runs));
+    BooleanSupplier guessedRight = batch.serials().drawGuessed(() -> batch.premisesOfDraws(runs));
     BooleanSupplier heard = Foretelling.start(services.transport(), runs);
     BatchRuns.encode(runs);
     boolean partnerRight = !partnerDraws || !partner.takeTurn(runs, true, batch.loan());
     boolean ownRight = guessedRight.getAsBoolean();
-    if (heard.getAsBoolean() && ownRight && partnerRight && batch.serials().reserve()) {
+    if (heard.getAsBoolean() && ownRight && partnerRight) {
       return true;
     }
     runAll();

@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch.sequence;
 
+import turntable.sql.type.SequenceRef;
+import turntable.sql.type.DrawLog;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,13 @@ public interface Draws {
     default void note(Reply.Drew reply) {
       base().note(reply);
     }
+  }
+
+  /** For a value that was never noted, and that no run will take. */
+  default void giveBack(Reply.LastValue unseen) {
+    DrawLog.Run run =
+        new DrawLog.Run(unseen.sequenceId(), new SequenceRef.Drawn(unseen.value(), 0, 1), unseen.turn());
+    note(new Reply.Drew(List.of(), new Reply.Done(), List.of(), List.of(run), null));
   }
 
   /** Takes in all that an engine's reply tells of. */

@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch.sequence;
 
+import turntable.engineapi.SequenceCalls;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -104,7 +105,7 @@ public final class SequenceUse {
           }
         };
     try (RetryBudget _ = RetryBudget.resume()) {
-      return work.apply(new SequenceClient(links.catalog(), RetryBudget::waitFor, used, waiter));
+      return work.apply(new SequenceClient(new SequenceCalls(links.catalog(), links.transport()), RetryBudget::waitFor, used, waiter));
     } finally {
       stopWaiting();
     }

@@ -434,7 +434,7 @@ public final class StagedWork {
           EntryChange.RequireFree _,
           EntryChange.RequireTrusted _,
           EntryChange.RequireEpoch _,
-          EntryChange.Draw _,
+          EntryChange.Draw _, EntryChange.RequireLineage _,
           EntryChange.RequireUnwritten _,
           EntryChange.Announce _,
           EntryChange.RequireUnchangedUnder _,

@@ -1,5 +1,8 @@
 package turntable.proxy.dispatch.write;
 
+import turntable.sql.schema.Definition;
+import turntable.catalog.api.SequenceLease;
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -36,6 +39,9 @@ final class KeyedWriting {
   private final EarlyWrite early;
   private boolean withdrawn;
 
+  /** In a transaction, the read point beside the write, once that has confirmed its plan. */
+  private @Nullable ReadPoint meanwhile;
+
   KeyedWriting(Writing write, EarlyWrite early) {
     this.write = write;
     this.early = early;
@@ -58,12 +64,32 @@ final class KeyedWriting {
     try {
       return follow(attempt, request, exchange, node);
     } catch (RerunException again) {
-      if (work != null
-          && exchange.reply().state() == Future.State.SUCCESS
-          && exchange.reply().resultNow().withoutTimes() instanceof Reply.Drew drew) {
-        work.keepDrawn(write.statement, drew.values());
+      if (work != null) {
+        leaveNoGap(drawnBy(exchange), work);
       }
       throw again;
+    }
+  }
+
+  private static List<Reply.LastValue> drawnBy(Exchange exchange) {
+    return exchange.reply().state() == Future.State.SUCCESS
+            && exchange.reply().resultNow().withoutTimes() instanceof Reply.Drew drew
+        ? drew.values()
+        : List.of();
+  }
+
+  private boolean isConfirmed(Reply.LastValue drawn) {
+    return drawn.lineage() == 0
+        || (meanwhile != null && meanwhile.confirmsLease(drawn.sequenceId(), drawn.lineage()));
+  }
+
+  /** The next run takes the values, unless they were drawn under a lease for a plan that is old. */
+  private void leaveNoGap(List<Reply.LastValue> drawn, StagedWork work) {
+    if (!drawn.isEmpty()) {
+      work.keepDrawn(write.statement, drawn.stream().filter(this::isConfirmed).toList());
+    }
+    if (meanwhile == null) {
+      drawn.stream().filter(last -> last.lineage() != 0).forEach(write.invocation.draws()::giveBack);
     }
   }
 
@@ -71,7 +97,7 @@ final class KeyedWriting {
       WriteAttempt attempt, KeyedWrite request, Exchange exchange, Member node) {
     Request.Target target = request.target();
     StagedWork work = write.scope().work();
-    ReadPoint meanwhile = work == null ? null : confirm(exchange, work);
+    meanwhile = work == null ? null : confirm(exchange, work);
     attempt.whileWaiting(() -> {
       withdrawIfFlipped(exchange);
       if (work != null) {
@@ -86,6 +112,9 @@ final class KeyedWriting {
     }
     if (!(reply instanceof Reply.Written written)) {
       throw failureOf(reply, node);
+    }
+    if (!drawnBy(exchange).stream().allMatch(this::isConfirmed)) {
+      throw new RerunException.NeedsReadPoint();
     }
     write.invocation.watched().report(written.keyReports());
     attempt.noteCached();
@@ -168,13 +197,27 @@ final class KeyedWriting {
     var _ = point.thenRun(() -> write.links.open().noteSnapshot(write.owner.id(), true));
   }
 
+  private long[] questions() {
+    long table = ReadPoint.withLocks(write.table.id());
+    if (!write.statement.namesSequence()
+        || write.links.catalog().version() < SequenceLease.SINCE_VERSION) {
+      return new long[] {table};
+    }
+    return LongStream.concat(
+            LongStream.of(table),
+            write.statement.bound().dependencies().stream()
+                .filter(relation -> relation.definition() instanceof Definition.Sequence)
+                .mapToLong(sequence -> ReadPoint.aboutLeases(sequence.id())))
+        .toArray();
+  }
+
   /** Takes the read point that a keyed write in a transaction did not wait for. */
   private ReadPoint confirm(Exchange exchange, StagedWork work) {
     write.budget.noteTripBeside();
     try {
       ReadPoint point =
           new LockCheck(write.links, write.owner, work)
-              .readPoint(new long[] {ReadPoint.withLocks(write.table.id())}, write.budget);
+              .readPoint(questions(), write.budget);
       early.noteOwnPoint(CompletableFuture.completedFuture(point));
       if (point.definitionsAt() != write.scope().point().definitionsAt()
           && !early
