@@ -52,6 +52,11 @@ Counted by `RoundTrips`, with the client's trips. Holds are with three clients, 
 | Pieces draw under the lease | 11 | 6.5 | 13 | 7.5 | 21 | 13.2 |
 | Statements do | 9 | 4.5 | 11 | 5.5 | 15 | 6.9 |
 
+On real sockets with a round trip of 20 ms, a sale with three serial inserts held its row for 20.7 and 20.0 trips in a4f7e0ac, and for 13.7 and 13.1 now. Those include the client's five. They are two runs of each in a row, with four clients on four shared cores.
+The read point beside a keyed write stays: it costs packets but no trip, and now confirms the lease.
+
+At first only small draws that ran dry made the reserve grow. Short inserts could then use up the spare values during each request for a large draw, which never got its own.
+
 A piece alone takes five trips before and after. **Wrong guess:** the first build looked for a statement's sequences among its tables, so confirmed none, and ran each insert twice. The counts showed that; no value was wrong.
 
 ## The model

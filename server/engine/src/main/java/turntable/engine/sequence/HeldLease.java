@@ -89,7 +89,7 @@ final class HeldLease {
       return null;
     }
     if (through > reserved) {
-      ranDry |= wanted <= ahead;
+      ranDry = true;
       return null;
     }
     return tickets.take((int) (through - tickets.drawn()), tentative);
