@@ -22,6 +22,7 @@ A keyed insert in a transaction has a read point beside it, and a piece has its 
 Its own read point would often do, but statements that arrive together share one, and an earlier of them may have taken the lease by force. It would also be too old after a wait for a lock.
 
 A keyed insert draws before its plan and its rights are confirmed. If they prove old, the proxy gives the value back. That leaves a gap if another has drawn meanwhile, which the catalog's check did not.
+With `ALTER SEQUENCE` beside inserts that was up to 27 values in a run. So the catalog still checks each plan once under each lease, and every alteration ends the lease. What remains is a change of rights or of the table's default.
 
 ## Other users
 
@@ -31,7 +32,8 @@ A keyed insert draws before its plan and its rights are confirmed. If they prove
 | The catalog's answer names the holder, which draws for the asker | Chosen. It takes three trips, and that answer is also the confirmation. Two tables can use a sequence by turns. |
 
 The holder gives the lease up instead if the asker writes the same table under a route as new, or if it has not drawn for a second itself. It also returns it as it hands a table over, so a flip costs the next writer two trips.
-`setval` and alterations end the lease. The holder then asks for none for a second, or a busy one would always get in before them. Giving values back ends it only if they are still the last.
+`setval` and alterations end the lease. They do so in their own log entry, and the holder leaves that to them, or a busy one would always have a new lease first.
+At first it took no lease for a second instead. Pieces then drew through the log, and a seed with a flip in that second skipped four values. Giving values back ends it only if they are still the last.
 
 ## Pieces
 

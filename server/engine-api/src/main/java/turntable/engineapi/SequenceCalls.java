@@ -26,15 +26,18 @@ public record SequenceCalls(Catalog catalog, Transport transport) implements Seq
 
   @Override
   public SequenceReply use(SequenceRequest request, List<EntryChange> premises, Deadline deadline) {
-    while (true) {
-      SequenceReply reply = Transport.await(catalog.useSequence(request, premises, deadline));
+    for (SequenceRequest next = request; ; ) {
+      SequenceReply reply = Transport.await(catalog.useSequence(next, premises, deadline));
       if (!(reply instanceof SequenceReply.Leased leased)
           || request.action() instanceof SequenceRequest.Release) {
         return reply;
       }
-      SequenceReply answer = atHolder(leased, wishFor(request.action()), deadline);
-      if (answer != null) {
-        return answer;
+      switch (ask(leased, wishFor(request.action()))) {
+        case FromHolder.Served(SequenceReply answer) -> {
+          return answer;
+        }
+        case FromHolder.Ended(Long drawn) ->
+            next = request.after(new SequenceRequest.EndLease(leased.lease().number(), drawn));
       }
     }
   }

@@ -39,7 +39,9 @@ public final class UsedSequences {
 
   /** For a value that was drawn under a lease of this lineage, or with 0 for any other. */
   public synchronized void noteUnconfirmed(long sequenceId, long lineage) {
-    unconfirmed.put(sequenceId, lineage);
+    if (lineage != 0) {
+      unconfirmed.merge(sequenceId, lineage, Math::min);
+    }
   }
 
   public synchronized Reply.LastValue lastValue(long sequenceId, long value, long turn) {

@@ -1,5 +1,9 @@
 package turntable.engine.sequence;
 
+import turntable.catalog.api.EntryChange;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +28,18 @@ final class HeldLease {
   /** Whoever waits for this node's answer must not take it for failed meanwhile. */
   private static final Duration FOR_OUTCOMES = TimeLimits.SILENCE.dividedBy(2);
 
+  /** Forgetting a plan costs its next draw a request to the catalog. */
+  private static final int MOST_PLANS = 256;
+
   private final SequenceReply.Leased grant;
+  private final Set<List<EntryChange>> checkedPlans = new HashSet<>();
   private final Tickets tickets = new Tickets();
   private long reserved;
   private int ahead = LEAST_AHEAD;
   private boolean ranDry;
   private boolean extending;
   private boolean stopped;
+  private Deadline recalledUntil = Deadline.after(Duration.ZERO);
   private @Nullable CompletableFuture<?> returned;
 
   /** Completes when a piece's draw is next decided. */
@@ -69,6 +78,21 @@ final class HeldLease {
   private SequenceReply.Done after(long before, int count) {
     SequenceState state = grant.lease().start().after(before + count);
     return new SequenceReply.Done(state, count, grant.alterations(), grant.origin(), grant.turn());
+  }
+
+  /**
+   * Whether the catalog has found these premises to hold under this lease. Otherwise the plan may be
+   * from before an alteration, and its value would have to be given back.
+   */
+  synchronized boolean hasChecked(List<EntryChange> premises) {
+    return premises.isEmpty() || checkedPlans.contains(premises);
+  }
+
+  synchronized void noteChecked(List<EntryChange> premises) {
+    if (checkedPlans.size() == MOST_PLANS) {
+      checkedPlans.clear();
+    }
+    checkedPlans.add(premises);
   }
 
   synchronized void noteReserved(long count) {
@@ -139,6 +163,18 @@ final class HeldLease {
       returned = CompletableFuture.supplyAsync(this::end, Thread::startVirtualThread).thenCompose(tell);
     }
     return returned;
+  }
+
+  /**
+   * Leaves it to the asker for a while to tell the catalog. A busy holder would otherwise have a new
+   * lease before that one's request arrived.
+   */
+  synchronized void noteRecalled() {
+    recalledUntil = Deadline.after(TimeLimits.SILENCE);
+  }
+
+  synchronized boolean isRecalled() {
+    return !recalledUntil.passed();
   }
 
   synchronized void stop() {

@@ -6,13 +6,9 @@ import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.engineapi.SequenceProtocol.Claimant;
-import turntable.net.Deadline;
 
 /** This node's dealings with one sequence, through all its leases. The monitor guards it. */
 final class KnownSequence {
-  /** Time for whoever has ended the lease to use the sequence, before this node asks again. */
-  private static final Duration STAND_BACK = Duration.ofSeconds(1);
-
   /** After so long without a draw of its own, it gives the lease up to anyone who comes. */
   private static final Duration RESTING = Duration.ofSeconds(1);
 
@@ -26,7 +22,6 @@ final class KnownSequence {
 
   private SequenceReply.@Nullable Done lastSeen;
   private @Nullable Claimant claimant;
-  private Deadline standsBackUntil = Deadline.after(Duration.ZERO);
   private long usedAt = System.nanoTime();
 
   /** The values that draws are now asking the catalog for. */
@@ -71,14 +66,6 @@ final class KnownSequence {
 
   synchronized SequenceReply.@Nullable Done guess() {
     return lease != null && !lease.isStopped() ? lease.standing() : lastSeen;
-  }
-
-  synchronized void standBack() {
-    standsBackUntil = Deadline.after(STAND_BACK);
-  }
-
-  synchronized boolean mayAsk() {
-    return standsBackUntil.passed();
   }
 
   /** Call {@link #noteAnswered} afterwards. */

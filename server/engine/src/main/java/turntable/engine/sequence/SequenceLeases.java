@@ -110,7 +110,7 @@ public final class SequenceLeases {
   /**
    * Draws under this node's lease, which it asks for if need be, or else wherever the sequence is.
    *
-   * @param premises checked only if it asks the catalog
+   * @param premises a statement's are checked once for each lease, and a piece's only if it asks the catalog
    * @param tentative whether it is for a piece
    */
   public Taken draw(
@@ -125,11 +125,11 @@ public final class SequenceLeases {
     KnownSequence sequence = use(request.id(), claimant);
     for (long confirmed = Long.MAX_VALUE; ; ) {
       HeldLease lease = sequence.lease();
-      Taken taken = lease == null ? null : takeInTurn(sequence, lease, count, tentative);
+      Taken taken = lease != null && (tentative || lease.hasChecked(premises)) ? takeInTurn(sequence, lease, count, tentative) : null;
       if (taken != null) {
         return tentative || taken.lineage() < confirmed ? taken : Taken.forGood(taken.reply());
       }
-      boolean asks = !closed && sequence.mayAsk() && catalog.version() >= SequenceLease.SINCE_VERSION;
+      boolean asks = !closed && catalog.version() >= SequenceLease.SINCE_VERSION;
       SequenceReply reply =
           asks
               ? ask(sequence, request, count, premises, deadline)
@@ -138,7 +138,7 @@ public final class SequenceLeases {
         confirmed = leased.lease().lineage();
         if (sequence.isHolderOf(leased)) {
           byTable.merge(claimant.tableId(), Set.of(sequence), SequenceLeases::union);
-          takeUp(sequence, leased, asks, deadline);
+          takeUp(sequence, leased, tentative ? List.of() : premises, deadline);
           continue;
         }
         reply = calls.atHolder(leased, new Wish.Draw(count, asks ? claimant : null), deadline);
@@ -170,9 +170,12 @@ public final class SequenceLeases {
 
   /** Ends the lease in the catalog if this node has stopped drawing under it, or wants none. */
   private void takeUp(
-      KnownSequence sequence, SequenceReply.Leased leased, boolean wanted, Deadline deadline) {
+      KnownSequence sequence, SequenceReply.Leased leased, List<EntryChange> checked, Deadline deadline) {
     HeldLease lease = sequence.takeIn(leased);
-    if (lease.isStopped() || !wanted || closed) {
+    if (lease.number() == leased.lease().number()) {
+      lease.noteChecked(checked);
+    }
+    if ((lease.isStopped() || closed) && !lease.isRecalled()) {
       var _ = calls.end(lease.grant(), lease.end(), deadline);
     }
   }
@@ -258,7 +261,7 @@ public final class SequenceLeases {
           case Wish.EndIfAt(long last) ->
               lease.standing().state().last() == last ? null : new SequenceReply.Moved();
           case Wish.End _ -> {
-            sequence.standBack();
+            lease.noteRecalled();
             yield null;
           }
         };

@@ -11,9 +11,18 @@ import turntable.net.codec.Since;
  * @param initial the state of a sequence that has never been used
  * @param alteration the sender's latest uncommitted alteration of it, or 0
  * @param ahead whether it passes another's {@link Claim}
+ * @param first is applied before the action, so that no new lease can come between
  */
 public record SequenceRequest(
-    long id, SequenceState initial, long alteration, boolean ahead, Action action) {
+    long id, SequenceState initial, long alteration, boolean ahead, Action action, @Since(SequenceLease.SINCE_VERSION) @Nullable EndLease first) {
+
+  public SequenceRequest(long id, SequenceState initial, long alteration, boolean ahead, Action action) {
+    this(id, initial, alteration, ahead, action, null);
+  }
+
+  public SequenceRequest after(EndLease end) {
+    return new SequenceRequest(id, initial, alteration, ahead, action, end);
+  }
   /** An alteration, and the proxy that knows whether its transaction is still open. */
   public record Holder(long alteration, Address proxy) {}
 

@@ -173,6 +173,10 @@ final class Sequences {
       boolean counting,
       long counted,
       BiFunction<CommitId, Runnable, Outcome> once) {
+    SequenceRequest.EndLease first = request.first();
+    if (first != null) {
+      var _ = apply(request.with(first), counting, counted, once);
+    }
     SequenceReply reply = apply(request, counting, counted, once);
     if (version < SequenceRequest.GiveBack.SINCE_VERSION
         || !(reply instanceof SequenceReply.Done done)) {
