@@ -184,7 +184,8 @@ public sealed interface Reply {
    * {@code alterations} is the count that the request first saw. {@code turn} is as in {@link
    * DrawLog.Run}.
    *
-   * @param lineage unless 0, that of the lease that it was drawn under, which the proxy must confirm
+   * @param lineage unless 0, that of the lease that it was drawn under, which the proxy must
+   *     confirm
    */
   record LastValue(long sequenceId, long value, long alterations, long turn, long lineage) {
     public LastValue(long sequenceId, long value, long alterations) {

@@ -37,7 +37,11 @@ public record SequenceCalls(Catalog catalog, Transport transport) implements Seq
           return answer;
         }
         case FromHolder.Ended(Long drawn) ->
-            next = request.after(new SequenceRequest.EndLease(leased.lease().number(), drawn));
+            next =
+                request.with(
+                    new SequenceRequest.AfterLease(
+                        new SequenceRequest.EndLease(leased.lease().number(), drawn),
+                        request.action()));
       }
     }
   }

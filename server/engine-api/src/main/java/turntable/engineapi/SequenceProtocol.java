@@ -1,14 +1,15 @@
 package turntable.engineapi;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.SequenceReply;
 import turntable.net.Method;
 import turntable.sql.type.SequenceRef;
 
 /**
  * What nodes ask each other so that a sequence's users and its alterations wait for one another.
- * While no sequence is being altered, only {@link #CACHED}, {@link #FORETELL} and {@link #TO_HOLDER} are sent.
+ * While no sequence is being altered, only {@link #CACHED}, {@link #FORETELL} and {@link
+ * #TO_HOLDER} are sent.
  */
 public final class SequenceProtocol {
   /** Asks a proxy which of its transactions have used a sequence. */

@@ -46,7 +46,11 @@ public final class UsedSequences {
 
   public synchronized Reply.LastValue lastValue(long sequenceId, long value, long turn) {
     return new Reply.LastValue(
-        sequenceId, value, alterationsSeen(sequenceId), turn, unconfirmed.getOrDefault(sequenceId, 0L));
+        sequenceId,
+        value,
+        alterationsSeen(sequenceId),
+        turn,
+        unconfirmed.getOrDefault(sequenceId, 0L));
   }
 
   public synchronized long alterationsSeen(long sequenceId) {

@@ -1,6 +1,5 @@
 package turntable.engine;
 
-import turntable.engine.sequence.SequenceLeases;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.Services;
+import turntable.engine.sequence.SequenceLeases;
 import turntable.engine.write.table.TableWriter;
 import turntable.engine.write.table.TableWriters;
 import turntable.engineapi.EngineProtocol;
@@ -28,10 +28,11 @@ import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /**
- * An engine node's planned stop: it gives up its tables, passes their locks on, returns its leases, and finishes the
- * requests that it has begun. If it is cut short, the rest is as in a crash.
+ * An engine node's planned stop: it gives up its tables, passes their locks on, returns its leases,
+ * and finishes the requests that it has begun. If it is cut short, the rest is as in a crash.
  */
-record Departure(Services services, Member self, TableWriters writers, Jobs jobs, SequenceLeases leases) {
+record Departure(
+    Services services, Member self, TableWriters writers, Jobs jobs, SequenceLeases leases) {
   private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
 
   /** Tables go in steps of so many sixteenths, so that the peers need not load all at once. */

@@ -110,8 +110,16 @@ public final class EngineNode implements AutoCloseable {
             settings.batchAnswers());
     writer = new Writer(services, settings.self().address());
     sweeper =
-        new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().guests(), writer.leases());
-    departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs, writer.leases());
+        new Sweeper(
+            transport,
+            catalog,
+            writer.transactions(),
+            jobs,
+            writer.pieces().guests(),
+            writer.leases());
+    departure =
+        new Departure(
+            services, settings.self(), writer.transactions().writers(), jobs, writer.leases());
     serve(transport, tables);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);

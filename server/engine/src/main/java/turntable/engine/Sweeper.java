@@ -1,6 +1,5 @@
 package turntable.engine;
 
-import turntable.engine.sequence.SequenceLeases;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
+import turntable.engine.sequence.SequenceLeases;
 import turntable.engine.write.piece.GuestBatches;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.EngineProtocol;
@@ -88,12 +88,11 @@ final class Sweeper implements AutoCloseable {
     transactions.forEachOpen(EVERY, note);
     jobs.forEachOlderThan(EVERY, job -> note.accept(job.caller(), job.owner()));
     silent.keySet().retainAll(owners.keySet());
-    owners.forEach(
-        (proxy, held) -> {
-          if (beingAsked.add(proxy)) {
-            Thread.startVirtualThread(() -> ask(proxy, held));
-          }
-        });
+    owners.forEach((proxy, held) -> {
+      if (beingAsked.add(proxy)) {
+        Thread.startVirtualThread(() -> ask(proxy, held));
+      }
+    });
   }
 
   private void ask(Address proxy, Set<Long> owners) {

@@ -1,6 +1,5 @@
 package turntable.engine.run;
 
-import turntable.engineapi.SequenceCalls;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -24,6 +23,7 @@ import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Retrace;
+import turntable.engineapi.SequenceCalls;
 import turntable.engineapi.SequenceClient;
 import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.Values;
@@ -535,11 +535,7 @@ public final class Execution {
                   request -> request.apply(Services.catalogDeadline()),
                   job.sequences(),
                   this)
-              .draw(
-                  sequence,
-alteration,
-                  count,
-                  this::cached);
+              .draw(sequence, alteration, count, this::cached);
       return new Reply.Spare(
           sequence.id(), run.values(), job.sequences().alterationsSeen(sequence.id()), run.turn());
     }

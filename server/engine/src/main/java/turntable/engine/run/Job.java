@@ -438,10 +438,7 @@ public final class Job {
     long id = run.sequenceId();
     Long last = draws.last(id);
     Map<Long, Reply.LastValue> values = drawn == null ? new LinkedHashMap<>() : drawn;
-    values.compute(
-        id,
-        (_, _) ->
-            last == null ? null : sequences.lastValue(id, last, 0));
+    values.compute(id, (_, _) -> last == null ? null : sequences.lastValue(id, last, 0));
     drawn = values;
   }
 

@@ -1,13 +1,13 @@
 package turntable.engine.sequence;
 
-import turntable.catalog.api.EntryChange;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Function;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
@@ -81,8 +81,8 @@ final class HeldLease {
   }
 
   /**
-   * Whether the catalog has found these premises to hold under this lease. Otherwise the plan may be
-   * from before an alteration, and its value would have to be given back.
+   * Whether the catalog has found these premises to hold under this lease. Otherwise the plan may
+   * be from before an alteration, and its value would have to be given back.
    */
   synchronized boolean hasChecked(List<EntryChange> premises) {
     return premises.isEmpty() || checkedPlans.contains(premises);
@@ -157,17 +157,19 @@ final class HeldLease {
   }
 
   /** Ends it on a thread of its own, and tells the catalog, unless that is under way or done. */
-  synchronized CompletableFuture<?> returnOnce(Function<Long, CompletableFuture<SequenceReply>> tell) {
+  synchronized CompletableFuture<?> returnOnce(
+      Function<Long, CompletableFuture<SequenceReply>> tell) {
     stopped = true;
     if (returned == null || returned.isCompletedExceptionally()) {
-      returned = CompletableFuture.supplyAsync(this::end, Thread::startVirtualThread).thenCompose(tell);
+      returned =
+          CompletableFuture.supplyAsync(this::end, Thread::startVirtualThread).thenCompose(tell);
     }
     return returned;
   }
 
   /**
-   * Leaves it to the asker for a while to tell the catalog. A busy holder would otherwise have a new
-   * lease before that one's request arrived.
+   * Leaves it to the asker for a while to tell the catalog. A busy holder would otherwise have a
+   * new lease before that one's request arrived.
    */
   synchronized void noteRecalled() {
     recalledUntil = Deadline.after(TimeLimits.SILENCE);

@@ -1,14 +1,12 @@
 package turntable.engine.sequence;
 
-import turntable.engineapi.UsedSequences;
-import turntable.engineapi.SequenceClient;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.EntryChange;
@@ -19,10 +17,12 @@ import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.engine.sequence.Tickets.Ticket;
 import turntable.engineapi.SequenceCalls;
+import turntable.engineapi.SequenceClient;
 import turntable.engineapi.SequenceProtocol.Claimant;
 import turntable.engineapi.SequenceProtocol.FromHolder;
 import turntable.engineapi.SequenceProtocol.ToHolder;
 import turntable.engineapi.SequenceProtocol.Wish;
+import turntable.engineapi.UsedSequences;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
@@ -110,7 +110,8 @@ public final class SequenceLeases {
   /**
    * Draws under this node's lease, which it asks for if need be, or else wherever the sequence is.
    *
-   * @param premises a statement's are checked once for each lease, and a piece's only if it asks the catalog
+   * @param premises a statement's are checked once for each lease, and a piece's only if it asks
+   *     the catalog
    * @param tentative whether it is for a piece
    */
   public Taken draw(
@@ -125,7 +126,10 @@ public final class SequenceLeases {
     KnownSequence sequence = use(request.id(), claimant);
     for (long confirmed = Long.MAX_VALUE; ; ) {
       HeldLease lease = sequence.lease();
-      Taken taken = lease != null && (tentative || lease.hasChecked(premises)) ? takeInTurn(sequence, lease, count, tentative) : null;
+      Taken taken =
+          lease != null && (tentative || lease.hasChecked(premises))
+              ? takeInTurn(sequence, lease, count, tentative)
+              : null;
       if (taken != null) {
         return tentative || taken.lineage() < confirmed ? taken : Taken.forGood(taken.reply());
       }
@@ -170,7 +174,10 @@ public final class SequenceLeases {
 
   /** Ends the lease in the catalog if this node has stopped drawing under it, or wants none. */
   private void takeUp(
-      KnownSequence sequence, SequenceReply.Leased leased, List<EntryChange> checked, Deadline deadline) {
+      KnownSequence sequence,
+      SequenceReply.Leased leased,
+      List<EntryChange> checked,
+      Deadline deadline) {
     HeldLease lease = sequence.takeIn(leased);
     if (lease.number() == leased.lease().number()) {
       lease.noteChecked(checked);
@@ -277,7 +284,8 @@ public final class SequenceLeases {
       // The asker cannot wait out a slow catalog, and would take this node for failed.
       if (!lease.isStopped()) {
         CompletableFuture<?> more = extend(sequence, lease, count);
-        if (!Futures.awaitFor(more, TimeLimits.RELEASE.toNanos()) || more.isCompletedExceptionally()) {
+        if (!Futures.awaitFor(more, TimeLimits.RELEASE.toNanos())
+            || more.isCompletedExceptionally()) {
           lease.stop();
         }
       }

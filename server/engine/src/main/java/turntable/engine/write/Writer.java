@@ -1,7 +1,5 @@
 package turntable.engine.write;
 
-import turntable.engineapi.SequenceProtocol.Claimant;
-import turntable.engine.sequence.SequenceLeases;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,7 @@ import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
+import turntable.engine.sequence.SequenceLeases;
 import turntable.engine.write.apply.KeyLog;
 import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.bulk.Folding;
@@ -39,6 +38,7 @@ import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.SequenceProtocol.Claimant;
 import turntable.engineapi.SnapshotWrite;
 import turntable.engineapi.StagedPart;
 import turntable.kernel.DataSource;
@@ -68,7 +68,8 @@ public final class Writer {
     this.services = services;
     this.waits = new Waits(services, self);
     this.transactions = new Transactions(services, self);
-    this.leases = new SequenceLeases(services.catalog(), services.transport(), services.ids(), self);
+    this.leases =
+        new SequenceLeases(services.catalog(), services.transport(), services.ids(), self);
     this.pieces = new Pieces(services, transactions, waits, self, leases);
   }
 

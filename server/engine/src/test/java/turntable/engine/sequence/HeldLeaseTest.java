@@ -15,7 +15,8 @@ class HeldLeaseTest {
     SequenceLease.Holder holder = new SequenceLease.Holder(new Address("engine", 1), 1);
     SequenceState start = new SequenceState(1, false, 1, 1, Long.MAX_VALUE);
     HeldLease lease =
-        new HeldLease(new SequenceReply.Leased(1, new SequenceLease(1, 1, holder, start, 200), 0, 0, 1));
+        new HeldLease(
+            new SequenceReply.Leased(1, new SequenceLease(1, 1, holder, start, 200), 0, 0, 1));
     for (int trips = 0; lease.take(1_000, false) == null; trips++) {
       assertThat(trips).isLessThan(5);
       SequenceRequest.Lease wish = lease.wishFor(1_000, 1_000);

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param definitionsAt the position of the newest change to any entry, quiet ones apart
  * @param tables the requested tables that exist; it may hold others too
  * @param locks by table, the lock histories that were requested
- * @param keys by {@link #aboutKey question}, a version from which on the key has been as it is here;
- *     and the answers {@link #aboutLeases}
+ * @param keys by {@link #aboutKey question}, a version from which on the key has been as it is
+ *     here; and the answers {@link #aboutLeases}
  * @param lineages by table, as {@link #lineageSince} gives it, where its history does not show that
  */
 public record ReadPoint(

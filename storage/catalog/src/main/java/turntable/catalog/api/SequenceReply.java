@@ -1,6 +1,7 @@
 package turntable.catalog.api;
 
 import turntable.net.codec.Since;
+
 /** What became of a {@link SequenceRequest}. */
 public sealed interface SequenceReply {
   /**

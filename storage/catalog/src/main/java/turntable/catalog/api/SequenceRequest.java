@@ -11,18 +11,10 @@ import turntable.net.codec.Since;
  * @param initial the state of a sequence that has never been used
  * @param alteration the sender's latest uncommitted alteration of it, or 0
  * @param ahead whether it passes another's {@link Claim}
- * @param first is applied before the action, so that no new lease can come between
  */
 public record SequenceRequest(
-    long id, SequenceState initial, long alteration, boolean ahead, Action action, @Since(SequenceLease.SINCE_VERSION) @Nullable EndLease first) {
+    long id, SequenceState initial, long alteration, boolean ahead, Action action) {
 
-  public SequenceRequest(long id, SequenceState initial, long alteration, boolean ahead, Action action) {
-    this(id, initial, alteration, ahead, action, null);
-  }
-
-  public SequenceRequest after(EndLease end) {
-    return new SequenceRequest(id, initial, alteration, ahead, action, end);
-  }
   /** An alteration, and the proxy that knows whether its transaction is still open. */
   public record Holder(long alteration, Address proxy) {}
 
@@ -83,6 +75,10 @@ public record SequenceRequest(
    */
   @Since(SequenceLease.SINCE_VERSION)
   public record EndLease(long number, @Nullable Long drawn) implements Action {}
+
+  /** Does both in one entry, so that no new lease can come between. */
+  @Since(SequenceLease.SINCE_VERSION)
+  public record AfterLease(EndLease end, Action then) implements Action {}
 
   /** Undoes an alteration that is not committed, and those made on top of it. */
   public record Release(long alteration) implements Action {}

@@ -147,7 +147,8 @@ final class Entries {
           EntryChange.RequireUnaltered _,
           EntryChange.RequireTrusted _,
           EntryChange.RequireEpoch _,
-          EntryChange.Draw _, EntryChange.RequireLineage _,
+          EntryChange.Draw _,
+          EntryChange.RequireLineage _,
           EntryChange.RequireUnwritten _,
           EntryChange.Announce _ ->
           null;

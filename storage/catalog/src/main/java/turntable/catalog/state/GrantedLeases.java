@@ -1,8 +1,8 @@
 package turntable.catalog.state;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.SequenceLease;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,14 +11,15 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceRequest.Holder;
 import turntable.catalog.api.SequenceState;
 
 /**
- * The state of each sequence that has been used. That of one which is leased is after the last value
- * that its holder may draw.
+ * The state of each sequence that has been used. That of one which is leased is after the last
+ * value that its holder may draw.
  */
 final class Sequences {
   /** An alteration that is not committed, with what its transaction has drawn since. */
@@ -104,7 +104,9 @@ final class Sequences {
   }
 
   void seizeLeases() {
-    leases.all().forEach(each -> leases.end(each.id(), new SequenceRequest.EndLease(each.granted(), null)));
+    leases
+        .all()
+        .forEach(each -> leases.end(each.id(), new SequenceRequest.EndLease(each.granted(), null)));
   }
 
   Stream<Turns> turns() {
@@ -173,9 +175,9 @@ final class Sequences {
       boolean counting,
       long counted,
       BiFunction<CommitId, Runnable, Outcome> once) {
-    SequenceRequest.EndLease first = request.first();
-    if (first != null) {
-      var _ = apply(request.with(first), counting, counted, once);
+    if (request.action() instanceof SequenceRequest.AfterLease(var end, var then)) {
+      var _ = apply(request.with(end), counting, counted, once);
+      return apply(request.with(then), version, counting, counted, once);
     }
     SequenceReply reply = apply(request, counting, counted, once);
     if (version < SequenceRequest.GiveBack.SINCE_VERSION
@@ -212,6 +214,7 @@ final class Sequences {
     Holder claim = sequence.claim();
     SequenceLease lease = leases.held(sequence.id());
     return switch (request.action()) {
+      case SequenceRequest.AfterLease _ -> throw new IllegalArgumentException("not one action");
       case SequenceRequest.EndLease end -> {
         SequenceState ended = leases.end(sequence.id(), end);
         if (ended == null) {

@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.SequenceLease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.Horizons;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;
+import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.TableLog;
 import turntable.net.Versions;

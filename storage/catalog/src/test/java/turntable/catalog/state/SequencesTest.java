@@ -1,7 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.SequenceLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +8,8 @@ import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;

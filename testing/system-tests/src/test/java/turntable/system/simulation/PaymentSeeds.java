@@ -10,9 +10,7 @@ import turntable.engineapi.Request;
  * apart. Two runs in three also have random faults, and in the others engine nodes join.
  */
 public final class PaymentSeeds {
-  /**
-   * From this seed on no payment goes statement by statement.
-   */
+  /** From this seed on no payment goes statement by statement. */
   static final long ONLY_PIECES = 1L << 40;
 
   private static final List<String> TABLES = List.of("accounts", "payments", "entries", "fees");

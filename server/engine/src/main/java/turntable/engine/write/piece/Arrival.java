@@ -1,6 +1,5 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.SequenceProtocol.Claimant;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.SequenceProtocol.Claimant;
 import turntable.sql.plan.Program;
 
 /** A piece, from its arrival to its reply. One thread has it at a time. */

@@ -12,9 +12,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import turntable.catalog.api.EntryChange;
-import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
@@ -87,7 +84,10 @@ final class GuestBatch {
     }
     boolean runsAgain =
         !turn.draws()
-            || !batch.serials().drawGuessed(() -> batch.premisesOfDraws(runs.values())).getAsBoolean();
+            || !batch
+                .serials()
+                .drawGuessed(() -> batch.premisesOfDraws(runs.values()))
+                .getAsBoolean();
     if (runsAgain) {
       runs.clear();
       batch.startOver();

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome;
 import turntable.engine.run.AgainException;
 import turntable.engineapi.Partnership;

@@ -1,6 +1,5 @@
 package turntable.engine.write.piece;
 
-import turntable.engine.sequence.SequenceLeases;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import turntable.engine.run.Services;
+import turntable.engine.sequence.SequenceLeases;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.table.TableWriter;
 import turntable.engine.write.table.Transactions;
@@ -29,7 +29,12 @@ record PieceContext(
     SequenceLeases leases,
     Cache<TableWriter, GuestBatch.GuestChain> guestChains) {
 
-  PieceContext(Services services, Transactions transactions, Waits waits, Address self, SequenceLeases leases) {
+  PieceContext(
+      Services services,
+      Transactions transactions,
+      Waits waits,
+      Address self,
+      SequenceLeases leases) {
     this(
         services,
         transactions,

@@ -478,7 +478,8 @@ final class PieceRun implements Speculation {
 
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
-    SequenceRef.Drawn values = serials.take(sequence, count, () -> arrival.claimantAt(position / 2));
+    SequenceRef.Drawn values =
+        serials.take(sequence, count, () -> arrival.claimantAt(position / 2));
     drawn = new ArrayList<>(drawn);
     drawn.removeIf(last -> last.sequenceId() == sequence.id());
     drawn.add(new Reply.LastValue(sequence.id(), values.last(), 0));

@@ -1,6 +1,5 @@
 package turntable.engine.write.piece;
 
-import turntable.engine.sequence.SequenceLeases;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.run.Services;
+import turntable.engine.sequence.SequenceLeases;
 import turntable.engine.write.lock.Places;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.table.Transactions;
@@ -25,10 +25,16 @@ public final class Pieces {
   /** A lane is here only while it has work. */
   private final Map<Lane.Key, Lane> lanes = new ConcurrentHashMap<>();
 
-  public Pieces(Services services, Transactions transactions, Waits waits, Address self, SequenceLeases leases) {
+  public Pieces(
+      Services services,
+      Transactions transactions,
+      Waits waits,
+      Address self,
+      SequenceLeases leases) {
     this.context = new PieceContext(services, transactions, waits, self, leases);
     this.guests = new GuestBatches(context);
-    this.warmUp = new WarmUp(new PieceContext(services, transactions, waits, self, leases.takingNone()));
+    this.warmUp =
+        new WarmUp(new PieceContext(services, transactions, waits, self, leases.takingNone()));
   }
 
   public GuestBatches guests() {

@@ -1,28 +1,28 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.SequenceProtocol.Claimant;
-import turntable.engineapi.SequenceClient;
-import turntable.engine.sequence.Taken;
-import turntable.engine.sequence.SequenceLeases;
-import turntable.engine.run.Services;
-import turntable.catalog.api.SequenceRequest;
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.engine.run.AgainException;
+import turntable.engine.run.Services;
+import turntable.engine.sequence.SequenceLeases;
+import turntable.engine.sequence.Taken;
 import turntable.engineapi.Reply;
+import turntable.engineapi.SequenceClient;
+import turntable.engineapi.SequenceProtocol.Claimant;
 import turntable.net.Transport;
 import turntable.sql.type.SequenceRef;
 
@@ -150,16 +150,15 @@ final class Serials {
   boolean isGuess(Object value) {
     return value instanceof Long number
         && supplies.values().stream()
-            .anyMatch(
-                supply -> {
-                  SequenceState state = supply.state;
-                  if (state == null || supply.used <= supply.drawnCount) {
-                    return false;
-                  }
-                  long first = state.after(1).last();
-                  long last = state.after(supply.used - supply.drawnCount).last();
-                  return number >= Math.min(first, last) && number <= Math.max(first, last);
-                });
+            .anyMatch(supply -> {
+              SequenceState state = supply.state;
+              if (state == null || supply.used <= supply.drawnCount) {
+                return false;
+              }
+              long first = state.after(1).last();
+              long last = state.after(supply.used - supply.drawnCount).last();
+              return number >= Math.min(first, last) && number <= Math.max(first, last);
+            });
   }
 
   boolean uses(long sequenceId) {

@@ -1,7 +1,5 @@
 package turntable.proxy.dispatch.sequence;
 
-import turntable.sql.type.SequenceRef;
-import turntable.sql.type.DrawLog;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +9,8 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Retrace;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.sql.type.DrawLog;
+import turntable.sql.type.SequenceRef;
 
 /** Learns which values a statement took from sequences, for {@code currval} and {@code lastval}. */
 public interface Draws {
@@ -84,7 +84,8 @@ public interface Draws {
   /** For a value that was never noted, and that no run will take. */
   default void giveBack(Reply.LastValue unseen) {
     DrawLog.Run run =
-        new DrawLog.Run(unseen.sequenceId(), new SequenceRef.Drawn(unseen.value(), 0, 1), unseen.turn());
+        new DrawLog.Run(
+            unseen.sequenceId(), new SequenceRef.Drawn(unseen.value(), 0, 1), unseen.turn());
     note(new Reply.Drew(List.of(), new Reply.Done(), List.of(), List.of(run), null));
   }
 

@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch.sequence;
 
-import turntable.engineapi.SequenceCalls;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +18,7 @@ import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.engineapi.Reply;
+import turntable.engineapi.SequenceCalls;
 import turntable.engineapi.SequenceClient;
 import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.SequenceProtocol.Drawing;
@@ -105,7 +105,12 @@ public final class SequenceUse {
           }
         };
     try (RetryBudget _ = RetryBudget.resume()) {
-      return work.apply(new SequenceClient(new SequenceCalls(links.catalog(), links.transport()), RetryBudget::waitFor, used, waiter));
+      return work.apply(
+          new SequenceClient(
+              new SequenceCalls(links.catalog(), links.transport()),
+              RetryBudget::waitFor,
+              used,
+              waiter));
     } finally {
       stopWaiting();
     }

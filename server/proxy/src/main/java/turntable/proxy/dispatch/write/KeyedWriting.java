@@ -1,18 +1,17 @@
 package turntable.proxy.dispatch.write;
 
-import turntable.sql.schema.Definition;
-import turntable.catalog.api.SequenceLease;
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Reply;
@@ -28,6 +27,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.Futures;
 import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
 
 /**
  * Sends a keyed write without waiting for its read point. It follows no flip or failure: the
@@ -89,7 +89,9 @@ final class KeyedWriting {
       work.keepDrawn(write.statement, drawn.stream().filter(this::isConfirmed).toList());
     }
     if (meanwhile == null) {
-      drawn.stream().filter(last -> last.lineage() != 0).forEach(write.invocation.draws()::giveBack);
+      drawn.stream()
+          .filter(last -> last.lineage() != 0)
+          .forEach(write.invocation.draws()::giveBack);
     }
   }
 
@@ -216,8 +218,7 @@ final class KeyedWriting {
     write.budget.noteTripBeside();
     try {
       ReadPoint point =
-          new LockCheck(write.links, write.owner, work)
-              .readPoint(questions(), write.budget);
+          new LockCheck(write.links, write.owner, work).readPoint(questions(), write.budget);
       early.noteOwnPoint(CompletableFuture.completedFuture(point));
       if (point.definitionsAt() != write.scope().point().definitionsAt()
           && !early
