@@ -11,6 +11,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Admit before parsing](decisions/admission.md)
 - [Where a crowd of slow reads waits](decisions/crowds-of-reads.md)
 - [Continuous backup](decisions/continuous-backup.md)
+- [Priorities](decisions/priorities.md)
 - [A failed statement gives its sequence values back](decisions/giving-values-back.md)
 - [Failed steps and random errors are retraced on the same values](decisions/retracing-steps.md)
 - [One statement, one meaning](decisions/one-meaning.md)

@@ -37,5 +37,5 @@ then none, the longest of 9.1 s.
 
 ## One row's queue
 
-Writers that wait for a row keep no places, but 8,000 of them behind one open transaction took 1.3 cores in wake-ups and probes. In a crowd each now looks up to five times less often.
+Writers that wait for a row keep no places, but 8,000 of them behind one open transaction took 1.3 cores in wake-ups and probes. In a crowd each now looks up to five times less often, and they took 0.7.
 Their number is still not limited: PostgreSQL lets every one wait, and a wait in the proxy would hide deadlocks.

@@ -58,6 +58,11 @@ public final class EagerThreads {
   /** Not at a low priority, since a long write ends by holding locks that short ones wait for. */
   private static final Workers LONG_WORK = new Workers("long-work-", Math.max(2, OWN_PROCESSORS));
 
+  /** For long work that holds nobody up, while clients of a higher priority are about. */
+  private static final Workers OUTRANKED_WORK =
+      new Workers("outranked-", Math.max(2, OWN_PROCESSORS), Thread.MIN_PRIORITY);
+
+  private static final Rivals RIVALS = new Rivals();
   private static final Share AHEAD_OF_ALL = new Share(Priority.HIGH, 0);
 
   private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
@@ -247,7 +252,8 @@ public final class EagerThreads {
   /** From its next turn on, this thread runs where no short request waits behind it. */
   public static void leaveForLongWork() {
     if (OWN.isBound()) {
-      OWN.get().pool = LONG_WORK;
+      Scheduler own = OWN.get();
+      own.pool = own.canWait && RIVALS.outrank(own.share) ? OUTRANKED_WORK : LONG_WORK;
     }
   }
 
@@ -469,9 +475,10 @@ public final class EagerThreads {
       long start = System.nanoTime();
       queued = false;
       queuedNanos += start - wokenAt;
-      if (start - wokenAt > STARVED_NANOS && !LONG_WORK.equals(workers)) {
+      if (start - wokenAt > STARVED_NANOS && (workers == null || workers.equals(POOL))) {
         STARVED_UNTIL.set(Deadline.after(STARVATION_LASTS));
       }
+      RIVALS.note(share, start);
       host = loop;
       hostPool = workers;
       turnStart = start;

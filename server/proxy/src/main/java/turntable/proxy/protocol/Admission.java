@@ -73,6 +73,8 @@ public final class Admission {
   private final LongSupplier roundTripNanos;
   private final Limits limits;
   private final Map<Loop, Lane> lanes = new ConcurrentHashMap<>();
+  private final Throttle forHigh = new Throttle(System.nanoTime());
+  private final Throttle forNormal = new Throttle(System.nanoTime());
   private final Lane ofOtherThreads = new Lane(() -> 1);
 
   public Admission(Limits limits) {
@@ -122,6 +124,14 @@ public final class Admission {
     return limits.places() + (int) (travel / ROUND_TRIP_NANOS_PER_PLACE);
   }
 
+  private double partOf(Priority priority, long now) {
+    return switch (priority) {
+      case HIGH -> 1;
+      case NORMAL -> forHigh.part(now);
+      case LOW -> Math.min(forHigh.part(now), forNormal.part(now));
+    };
+  }
+
   /** One statement's turn. */
   public static final class Ticket {
     private final Lane lane;
@@ -138,6 +148,7 @@ public final class Admission {
     private boolean counts;
 
     private int renewals;
+    private long admittedAt;
 
     private Ticket(Lane lane, Share share) {
       this.lane = lane;
@@ -214,7 +225,12 @@ public final class Admission {
     }
 
     synchronized @Nullable Ticket passOn(Ticket leaving) {
-      return free(leaving) && ticking ? admitNext(System.nanoTime()) : null;
+      long now = System.nanoTime();
+      Priority priority = leaving.share.priority();
+      if (leaving.isAdmitted() && priority != Priority.LOW) {
+        (priority == Priority.HIGH ? forHigh : forNormal).noteEnded(now - leaving.admittedAt, now);
+      }
+      return free(leaving) && ticking ? admitNext(now) : null;
     }
 
     private boolean free(Ticket ticket) {
@@ -248,7 +264,7 @@ public final class Admission {
       for (int rank = 0; rank <= rankOf(priority); rank++) {
         used += taken[rank];
       }
-      return used < places() * crowding.getAsInt();
+      return used < places() * crowding.getAsInt() * partOf(priority, now);
     }
 
     @SuppressWarnings("EnumOrdinal") // It is stored nowhere.
@@ -265,6 +281,7 @@ public final class Admission {
 
     private Ticket admit(Ticket ticket, long now) {
       ticket.since = now;
+      ticket.admittedAt = now;
       ticket.counts = true;
       ticket.state = State.ADMITTED;
       admitted.add(ticket);
@@ -289,6 +306,12 @@ public final class Admission {
       long now = System.nanoTime();
       for (Ticket next = admitNext(now); next != null; next = admitNext(now)) {
         decided.add(next);
+      }
+      if (waiting.has(Priority.LOW)) {
+        forNormal.noteCrowd(now);
+      }
+      if (waiting.has(Priority.LOW) || waiting.has(Priority.NORMAL)) {
+        forHigh.noteCrowd(now);
       }
       long earliest = now - limits.longestWait().toNanos();
       if (search) {

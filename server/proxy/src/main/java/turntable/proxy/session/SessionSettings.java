@@ -7,6 +7,7 @@ import turntable.controlapi.Slowdown;
 import turntable.metadata.Entries;
 import turntable.proxy.ddl.edit.ClusterSettings;
 import turntable.proxy.settings.PastTime;
+import turntable.proxy.settings.Priorities;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -40,8 +41,11 @@ public final class SessionSettings {
   /** A null value restores the one that the session started with. */
   public void set(String name, @Nullable String written, boolean local) {
     String key = Settings.keyOf(name);
-    Settings.requireChangeable(
-        name, () -> session.roles().rights(transaction.view().confirmedEntries()).administrator());
+    Settings.requireChangeable(name, this::isAdministrator);
+    if (written != null && key.equals(Settings.PRIORITY)) {
+      Priorities.requireAllowed(
+          written, session.roles().authenticated().role().settings(), this::isAdministrator);
+    }
     if (written != null) {
       Settings.noticeOfCut(key, written).ifPresent(session::notice);
     } else if (Settings.TRANSACTION_MODES.contains(key) && transaction.modes().areFixed()) {
@@ -70,6 +74,10 @@ public final class SessionSettings {
       default -> settings.put(key, written == null ? null : value, local);
     }
     transaction.memory().chargeSettings();
+  }
+
+  private boolean isAdministrator() {
+    return session.roles().rights(transaction.view().confirmedEntries()).administrator();
   }
 
   private String readable(String time) {

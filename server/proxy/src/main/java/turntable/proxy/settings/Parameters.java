@@ -122,6 +122,10 @@ final class Parameters {
             Settings.MEMORY_LIMIT,
             "0",
             "The memory that a query's sorts, joins and aggregates may hold."),
+        plain(
+            Settings.PRIORITY,
+            Priorities.DEFAULT,
+            "Whose statements go first when the cluster is full."),
         // Shows each node's part in a statement, and gains no speed. Off, since literals reach the
         // logs, and tracing every transaction added about a tenth to the median. Turn it on in one
         // session to follow a slow or failing statement. See journal/runs/slow-writes.md.

@@ -27,9 +27,7 @@ public final class RoleSettings {
       boolean administrator) {
     Map<String, String> settings = new HashMap<>(stored);
     if (name == null) {
-      settings
-          .keySet()
-          .removeIf(key -> administrator || !(isCustom(key) || Settings.isForAdministrators(key)));
+      settings.keySet().removeIf(key -> administrator || mayReset(key, stored));
       return settings;
     }
     // With nothing to reset, PostgreSQL does not look at the name.
@@ -43,6 +41,10 @@ public final class RoleSettings {
     if (isCustom(key) && !administrator) {
       throw Settings.denied(key);
     }
+    if (key.equals(Settings.PRIORITY)) {
+      Priorities.requireAllowed(
+          value == null ? Priorities.DEFAULT : value, stored, () -> administrator);
+    }
     if (value == null) {
       settings.remove(key);
     } else if (UNSUPPORTED.contains(key)) {
@@ -52,6 +54,12 @@ public final class RoleSettings {
       settings.put(key, value);
     }
     return settings;
+  }
+
+  private static boolean mayReset(String key, Map<String, String> stored) {
+    return key.equals(Settings.PRIORITY)
+        ? !Priorities.isRaise(Priorities.DEFAULT, stored)
+        : !isCustom(key) && !Settings.isForAdministrators(key);
   }
 
   private static boolean isCustom(String key) {

@@ -46,6 +46,7 @@ public final class Settings {
   static final String IDLE_IN_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
   public static final String ENGINE = "turntable.engine";
   public static final String AS_OF = "turntable.as_of";
+  public static final String PRIORITY = "turntable.priority";
   static final String RESULT_CACHE = "turntable.result_cache";
   static final String BATCH = "turntable.batch";
   static final String BATCH_ROWS = "turntable.batch_rows";

@@ -60,6 +60,9 @@ public final class StartupSettings {
     Settings.requireChangeable(name, role.role()::administrator);
     String value = Settings.check(name, written);
     String key = Settings.keyOf(name);
+    if (key.equals(Settings.PRIORITY)) {
+      Priorities.requireAllowed(value, role.role().settings(), role.role()::administrator);
+    }
     if (key.equals(Settings.DEFERRABLE)
         || (key.equals(Settings.ISOLATION) && !value.equals("read committed"))) {
       throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, key + " cannot be set at login")

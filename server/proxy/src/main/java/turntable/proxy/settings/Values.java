@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.controlapi.Applying;
 import turntable.engineapi.Terms;
-import turntable.net.Priority;
 import turntable.net.Share;
 import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.Zones;
@@ -81,7 +80,7 @@ public final class Values {
             .withBatchRows(batchRows)
             .withShare(
                 new Share(
-                    Priority.NORMAL,
+                    Priorities.named(get(Settings.PRIORITY)),
                     atLogin.getOrDefault(Settings.SESSION_AUTHORIZATION, "").hashCode()));
     traced = isOn(Settings.TRACE);
     traceThresholdMillis = amount(Settings.TRACE_THRESHOLD);

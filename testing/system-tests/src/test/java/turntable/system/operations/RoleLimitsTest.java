@@ -66,6 +66,54 @@ class RoleLimitsTest {
   }
 
   @Test
+  void onlyAnAdministratorRaisesAPriority() throws SQLException {
+    Endpoint lowly = role("lowly", "turntable.priority = LOW");
+    try (Connection connection = lowly.connect()) {
+      for (String raise :
+          List.of(
+              "SET turntable.priority = normal",
+              "SET \"Turntable.Priority\" = 'HIGH'",
+              "BEGIN; SET LOCAL turntable.priority = high",
+              "SELECT set_config('TURNTABLE.priority', 'high', false)",
+              "DO $$ BEGIN SET turntable.priority = high; END $$",
+              "ALTER ROLE lowly SET turntable.priority = high",
+              "ALTER ROLE lowly SET turntable.priority TO DEFAULT",
+              "ALTER ROLE lowly RESET turntable.priority")) {
+        assertFails(connection, raise, "42501");
+        answer(connection, "ROLLBACK");
+      }
+      assertFails(connection, "SET turntable.priority = urgent", "22023");
+      assertFails(
+          connection,
+          "CREATE FUNCTION pg_temp.f() RETURNS int LANGUAGE sql SET turntable.priority = high AS 'SELECT 1'",
+          "0A000");
+      answer(connection, "ALTER ROLE lowly RESET ALL; RESET turntable.priority; RESET ALL");
+      assertThat(answer(connection, "SHOW turntable.priority")).isEqualTo("low");
+    }
+    assertThatThrownBy(() -> lowly.connect(Map.of("options", "-c turntable.priority=normal")))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("42501"));
+    try (Connection connection = lowly.connect()) {
+      assertThat(answer(connection, "SHOW turntable.priority")).isEqualTo("low");
+    }
+  }
+
+  @Test
+  void aRoleMayLowerItsPriorityAndReturnToWhatItWasGiven() throws SQLException {
+    Endpoint payer = role("payer", "turntable.priority = high");
+    try (Connection connection = payer.connect(Map.of("options", "-c turntable.priority=low"))) {
+      assertThat(answer(connection, "SHOW turntable.priority")).isEqualTo("low");
+      answer(connection, "SET turntable.priority = high");
+      assertThat(answer(connection, "SELECT count(*) FROM limited")).isEqualTo("1");
+      answer(connection, "ALTER ROLE payer RESET turntable.priority");
+      assertFails(connection, "ALTER ROLE payer SET turntable.priority = high", "42501");
+    }
+    try (Connection connection = payer.connect()) {
+      assertThat(answer(connection, "SHOW turntable.priority")).isEqualTo("normal");
+    }
+  }
+
+  @Test
   void aRoleCannotLiftItsTimeLimit() throws SQLException {
     Endpoint hurried = role("hurried", "turntable.time_limit = '2s'");
     try (Connection connection = hurried.connect()) {

@@ -15,7 +15,9 @@ import turntable.metadata.Verifier;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.RoleUse;
 import turntable.proxy.settings.Options;
+import turntable.proxy.settings.Priorities;
 import turntable.proxy.settings.RoleSettings;
+import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.StoredObject.Role;
@@ -77,6 +79,9 @@ public final class Roles {
     Map<String, String> settings =
         RoleSettings.altered(
             role.settings(), alter.setting(), alter.values(), editor.rights().administrator());
+    if (settings.containsKey(Settings.PRIORITY)) {
+      editor.workspace().requireVersion(Priorities.SINCE_VERSION, Settings.PRIORITY);
+    }
     editor.replace(
         item,
         new Role(

@@ -204,6 +204,8 @@ public record NewRoutine(RoutineChange.Create create, Editor editor) {
     Settings.requireChangeable(name, editor.rights()::administrator);
     if (Settings.TRANSACTION_MODES.contains(name)
         || name.equals(Settings.ROLE)
+        // The statement that calls it has had its place by then.
+        || Settings.keyOf(name).equals(Settings.PRIORITY)
         || name.equals(Settings.SESSION_AUTHORIZATION)) {
       throw SqlException.unsupported("setting " + name + " for a function");
     }
