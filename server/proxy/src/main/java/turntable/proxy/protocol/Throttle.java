@@ -28,8 +28,6 @@ final class Throttle {
   /** Three steps one way make up for one the other way, so both estimates rest at a quartile. */
   private static final double STEP = 1.02;
 
-  private static final double THREE_STEPS = STEP * STEP * STEP;
-
   /** The calm time follows a day's load this slowly, and so ignores a sudden crowd. */
   private static final double DRIFT_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -80,14 +78,17 @@ final class Throttle {
       usualNanos = tookNanos + 1.0;
       calmNanos = crowded ? SLACK_NANOS : usualNanos;
     }
-    usualNanos = tookNanos > usualNanos ? usualNanos * THREE_STEPS : usualNanos / STEP;
     double passed = Math.clamp(now - sampledAt, 0, STALE_NANOS);
+    // Letting go must go by the clock, or a few long statements would hold others back for minutes.
+    double step = Math.max(STEP, Math.exp(passed / GIVE_UP_NANOS / 3));
+    usualNanos = Math.clamp((double) tookNanos, usualNanos / step, usualNanos * Math.pow(step, 3));
     heldBackNanos = before <= LEAST_PART ? usualNanos : Math.min(heldBackNanos, usualNanos);
     double rise =
         calmNanos < heldBackNanos ? passed / GIVE_UP_NANOS : crowded ? 0 : passed / DRIFT_NANOS;
-    calmNanos = Math.min(usualNanos, calmNanos * (1 + rise));
+    calmNanos = Math.min(usualNanos, calmNanos * Math.exp(rise));
     boolean slow = tookNanos > calmNanos * SLOWDOWN + SLACK_NANOS;
-    double steps = Math.clamp(passed / SAMPLE_NANOS, 1, MOST_SAMPLES_IN_ONE) * (slow ? -3 : 1);
+    double samples = Math.max(1, passed / SAMPLE_NANOS);
+    double steps = slow ? -3 * Math.min(samples, MOST_SAMPLES_IN_ONE) : samples;
     part = Math.clamp(before * Math.pow(STEP, steps), LEAST_PART, 1);
     sampledAt = now;
   }

@@ -14,13 +14,18 @@ public final class Priorities {
 
   private Priorities() {}
 
+  /** The value is already checked. */
   static Priority named(String value) {
-    return Priority.valueOf(Settings.check(Settings.PRIORITY, value).toUpperCase(Locale.ROOT));
+    return Priority.valueOf(value.toUpperCase(Locale.ROOT));
+  }
+
+  private static Priority checked(String written) {
+    return named(Settings.check(Settings.PRIORITY, written));
   }
 
   /** Whether the value is above what a role with these stored settings has been given. */
   static boolean isRaise(String value, Map<String, String> ofRole) {
-    return named(value).isAbove(named(ofRole.getOrDefault(Settings.PRIORITY, DEFAULT)));
+    return checked(value).isAbove(checked(ofRole.getOrDefault(Settings.PRIORITY, DEFAULT)));
   }
 
   public static void requireAllowed(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plays 200 statements a second, whose milliseconds depend on the part that others are left. */
 class ThrottleTest {
@@ -55,6 +57,23 @@ class ThrottleTest {
     play(5, _ -> 2);
     play(6, _ -> 30);
     assertThat(play(5, _ -> 30)).isGreaterThan(0.9);
+  }
+
+  /** One client sends quick statements, and then long ones or ones that wait for a lock. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 100, 300, 500, 1900})
+  void aFewLongStatementsDoNotHoldOthersBackForLong(int millis) {
+    play(5, _ -> 0.1);
+    for (long start = now; now - start < 60_000 * MILLI; ) {
+      for (int waited = 0; waited < millis; waited += 10) {
+        now += 10 * MILLI;
+        if (throttle.part(now) < 0.5) {
+          assertThat((now - start) / MILLI).as("held back after so long").isLessThan(25_000);
+          throttle.noteCrowd(now);
+        }
+      }
+      throttle.noteEnded(millis * MILLI, now);
+    }
   }
 
   @Test
