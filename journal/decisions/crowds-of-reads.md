@@ -39,3 +39,4 @@ then none, the longest of 9.1 s.
 
 Writers that wait for a row keep no places, but 8,000 of them behind one open transaction took 1.3 cores in wake-ups and probes. In a crowd each now looks up to five times less often, and they took 0.7.
 Their number is still not limited: PostgreSQL lets every one wait, and a wait in the proxy would hide deadlocks.
+Those that got `40001` behind the open transaction never reached its queue. Each keeps its place for 50 ms, so of 8,000 that came at once, 3,496 waited out the proxy's 3 seconds. At 400 a second all 8,000 waited, and went through.

@@ -35,6 +35,9 @@ and a few hundred statements in flight fill them all. A default cluster was offe
 A fixed number of places was rejected. After one burst, a load that fits in 48 places but not in 6 would keep its queue for ever. `Throttle` shrinks the places only while the higher priority is slower than it was without a crowd,
 and gives up if that does not help. Its first form took five seconds to act, because slow statements give few samples. `ThrottleTest`'s model showed two more faults: giving up stopped halfway, and once that was mended, the calm time chased its own limit upward.
 
+Giving up first went by the count of samples. One client of a high priority that turned from quick statements to sleeps of half a second then cut everyone else's writes to a third, on a proxy with room to spare.
+The model held them back for 74 s, and for 324 s with statements of 1.9 s. Going by the clock, it is 12 and 20 s. Letting the places grow back between samples lost: at one length of statement the two balanced, and it never gave up.
+
 **The target of twice the calm p99 is missed here under this load.** Refusing 1,800 statements a second, and sending them, still keeps the three cores busy. It has not been timed on a machine of the intended size.
 
 ## Rejected
