@@ -40,6 +40,11 @@ public record Request(
         || (work instanceof Write write && write.ending() instanceof Ending.Commit);
   }
 
+  /** Whether it runs on the newest rows that its writer knows, in place of a read point's. */
+  public boolean hasNoSnapshot() {
+    return work instanceof RunPiece || work instanceof KeyedWrite;
+  }
+
   /** For a log. */
   public String summary() {
     return "request "

@@ -366,7 +366,12 @@ class ClusterSimulationTest {
   @Test
   void cleanUpAwaitsAProxyThatIsOutOfTouch() throws Exception {
     assertThat(simulate(HeldSnapshots.class, 0, 1))
-        .containsExactly("resets: sum 0", "new leader: sum 0", "for long: 40001");
+        .containsExactly(
+            "resets: sum 0",
+            "new leader: sum 0",
+            "for long: 40001",
+            "early write: 114",
+            "piece: 114");
   }
 
   @Test

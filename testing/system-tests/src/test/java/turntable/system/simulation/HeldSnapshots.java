@@ -5,20 +5,26 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member.Role;
 import turntable.table.upkeep.TableCleanUp;
 
 /**
- * A proxy is out of touch while its client has a snapshot. They are played as {@link Scenarios}
- * are.
+ * Clean-up runs while a node that is out of touch has an old version in hand. They are played as
+ * {@link Scenarios} are.
  */
 public final class HeldSnapshots {
+  private static final String ADD = "UPDATE t SET n = n + 100 WHERE k = $1";
+
   private HeldSnapshots() {}
 
   public static void main(String[] arguments) {
     Scenarios.play(arguments, "resets", bed -> keepSnapshot(bed, Absence.RESETS));
     Scenarios.play(arguments, "new leader", bed -> keepSnapshot(bed, Absence.NEW_LEADER));
     Scenarios.play(arguments, "for long", bed -> keepSnapshot(bed, Absence.FOR_LONG));
+    Scenarios.play(arguments, "early write", bed -> writeOnStaleWriter(bed, ADD));
+    Scenarios.play(
+        arguments, "piece", bed -> writeOnStaleWriter(bed, "BEGIN; " + ADD + "; COMMIT"));
   }
 
   private enum Absence {
@@ -26,6 +32,44 @@ public final class HeldSnapshots {
     RESETS,
     NEW_LEADER,
     FOR_LONG
+  }
+
+  /** A stand-in replaces the files of the last version that a table's proper writer has seen. */
+  private static String writeOnStaleWriter(Testbed bed, String write) {
+    Client client = bed.client(1);
+    Client other = bed.client(2);
+    other.run("CREATE TABLE t (k integer PRIMARY KEY, n bigint)");
+    other.run("INSERT INTO t SELECT g, 0 FROM generate_series(2, 3000) g");
+    bed.pause(2_000);
+    Box writer = bed.writerOf(client, "t", Engine.A);
+    // The load and its drift check have put the file in its cache.
+    writer.kill();
+    writer.startIfDown();
+    other.run("INSERT INTO t VALUES (1, 0)");
+    // A write goes ahead of its read point only once it has run, and definitions have settled.
+    bed.pause(2_000);
+    for (int i = 0; i < 3; i++) {
+      client.run(write, 1);
+    }
+    writer.process().freeze();
+    for (int i = 0; i < 14; i++) {
+      other.run("UPDATE t SET n = n + 1");
+    }
+    bed.pause(300);
+    TableCleanUp cleanUp = new TableCleanUp(other.proxy.catalog, bed.cluster().store);
+    for (int minutes = 0; minutes < 3; minutes++) {
+      cleanUp.sweepOlderThan(
+          Duration.ZERO, InstantSource.fixed(Instant.EPOCH.plus(Duration.ofMinutes(minutes))));
+    }
+    // The writer never hears that the stand-in asked for its locks.
+    bed.writerOf(other, "t", Engine.A).kill();
+    bed.cluster().wires.breakConnectionsTo(writer.address);
+    writer.process().thaw();
+    bed.pause(2_000);
+    // An early write needs a fresh position.
+    client.run("SELECT 1 FROM pg_class");
+    client.run(write, 2_000);
+    return String.valueOf(other.run("SELECT n FROM t WHERE k = 2000").number());
   }
 
   /** A snapshot's files are replaced, and clean-up runs while its proxy stands still. */

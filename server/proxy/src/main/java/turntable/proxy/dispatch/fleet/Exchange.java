@@ -62,6 +62,7 @@ public final class Exchange {
   private final long id;
   private final long owner;
   private final boolean mayCommit;
+  private final boolean hasNoSnapshot;
   private final boolean limpedAtStart;
   private final long started = System.nanoTime();
   private final CompletableFuture<Reply> reply;
@@ -102,6 +103,7 @@ public final class Exchange {
     this.node = node;
     this.id = id;
     this.mayCommit = request instanceof Request run && run.mayCommit();
+    this.hasNoSnapshot = request instanceof Request run && run.hasNoSnapshot();
     this.limpedAtStart = links.nodes().limps(node);
     this.health = links.nodes().health(node);
     this.heardAtLastSlice = health.lastHeard();
@@ -428,9 +430,13 @@ public final class Exchange {
       if (mayCommit && taken instanceof Reply.Written written && written.staged() == null) {
         Effect.noteMade();
       }
-      return taken instanceof Reply.Failed failed && failed.state() == SqlState.SNAPSHOT_TOO_OLD
-          ? MissingFile.explain(links, failed, owner, budget)
-          : taken;
+      if (!(taken instanceof Reply.Failed failed) || failed.state() != SqlState.SNAPSHOT_TOO_OLD) {
+        return taken;
+      }
+      // Nothing keeps clean-up from a version that a writer or this proxy merely remembers.
+      return hasNoSnapshot
+          ? new Reply.Again(Reply.Why.STEP_BY_STEP)
+          : MissingFile.explain(links, failed, owner, budget);
     } catch (RpcException failure) {
       budget.noteAttempt(workedNanos(progress.queued(), isQueued()), 0, false);
       if (failure.reason() == RpcException.Reason.TIMED_OUT) {
