@@ -33,14 +33,12 @@ import org.jspecify.annotations.Nullable;
  * packets. Turns that may hold locks go first, or a backlog would also become a queue on each busy
  * row.
  */
-public final class Loop implements Executor {
+public final class Loop implements Strand {
   /** After this long it sends what was written and looks at its sockets, though turns are left. */
   private static final long BURST_NANOS = 1_000_000;
 
   /** A turn that has waited so long goes to the pool, where other processors can help. */
   private static final long LONGEST_WAIT_NANOS = 20_000_000;
-
-  private static final long TICK_MILLIS = 10;
 
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
   private static final FastThreadLocal<Loop> OF_THREAD = new FastThreadLocal<>();
@@ -117,9 +115,14 @@ public final class Loop implements Executor {
     full = isFull;
   }
 
-  /** Whether it has so much to do that saving work matters more than saving a round trip. */
+  @Override
   public boolean isBusy() {
     return full || roundNanos() > 0;
+  }
+
+  @Override
+  public void atNextRound(Runnable task) {
+    ((PacedLoop) events).atNextRound(task);
   }
 
   void setPace(@Nullable Pace next) {
@@ -268,14 +271,15 @@ public final class Loop implements Executor {
    * Runs a task here in one to two ticks, unless the loop stops. One timer serves all, since
    * setting one costs a system call or wakes a thread.
    */
-  void afterTick(Runnable task) {
+  @Override
+  public void afterTick(Runnable task) {
     awaitingTick.add(task);
     keepTicking();
   }
 
   private void keepTicking() {
     if (!ticking.get() && !events.isShuttingDown() && ticking.compareAndSet(false, true)) {
-      var _ = events.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = events.schedule(this::tick, TICK.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 

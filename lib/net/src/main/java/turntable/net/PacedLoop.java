@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class PacedLoop extends SingleThreadIoEventLoop {
   private final Loop loop = new Loop(this);
-  private final List<Thread> awaitingRound = new ArrayList<>();
+  private final List<Runnable> awaitingRound = new ArrayList<>();
   private long roundBegan = System.nanoTime();
   private long lookedAt;
 
@@ -38,22 +38,32 @@ final class PacedLoop extends SingleThreadIoEventLoop {
 
   /** Only for this loop's thread. */
   void wakeInNextRound(Thread thread) {
+    if (loop.roundNanos() == 0) {
+      LockSupport.unpark(thread);
+    } else {
+      atNextRound(() -> LockSupport.unpark(thread));
+    }
+  }
+
+  /** Only for this loop's thread. */
+  void atNextRound(Runnable task) {
     long round = loop.roundNanos();
     if (round == 0 || isShuttingDown()) {
-      LockSupport.unpark(thread);
+      loop.execute(task);
       return;
     }
     if (awaitingRound.isEmpty()) {
       var _ =
           schedule(this::beginRound, roundBegan + round - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
-    awaitingRound.add(thread);
+    awaitingRound.add(task);
   }
 
   private void beginRound() {
     roundBegan = System.nanoTime();
-    awaitingRound.forEach(LockSupport::unpark);
+    List<Runnable> due = List.copyOf(awaitingRound);
     awaitingRound.clear();
+    due.forEach(Runnable::run);
   }
 
   @Override

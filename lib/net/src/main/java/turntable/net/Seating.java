@@ -45,6 +45,7 @@ public final class Seating {
   private final LoopLoads loads;
   private final Policy policy;
   private final AtomicInteger seats = new AtomicInteger();
+  private final Strand withoutLoop = new CallersStrand();
   private volatile int width;
 
   public Seating(EventLoopGroup group) {
@@ -109,20 +110,30 @@ public final class Seating {
       }
     }
 
+    /** Where the client's bytes are read. */
+    public Strand strand() {
+      return client.eventLoop() instanceof PacedLoop paced ? paced.loop() : withoutLoop;
+    }
+
     /** Says that the client begins a transaction, so long after its last answer. */
     public void returnAfter(long restNanos) {
       resting = false;
+      moveTo(placeAfter(restNanos));
+    }
 
+    /** The same on its loop, which cannot move it. False if it should be elsewhere. */
+    public boolean staysAfter(long restNanos) {
+      int place = placeAfter(restNanos);
+      return loops.isEmpty() || loops.get(place).equals(strand());
+    }
+
+    private int placeAfter(long restNanos) {
       usualRestNanos += (Math.clamp(restNanos, 0, 8 * PATIENT_NANOS) - usualRestNanos) / 4;
       boolean patient = usualRestNanos >= PATIENT_NANOS;
       (patient ? patientArrivals : hurriedArrivals).increment();
       loads.measureIfDue();
       int gathered = width;
-      if (patient && gathered > 0) {
-        moveTo(amongFirst(gathered));
-      } else {
-        moveTo(amongRest(gathered));
-      }
+      return patient && gathered > 0 ? amongFirst(gathered) : amongRest(gathered);
     }
 
     /** When a loop is added, only the clients that it takes change places. */

@@ -132,6 +132,11 @@ public record PlanHash(long high, long low) {
     }
   }
 
+  /** Names a relation as {@link Slots} encodes it. */
+  public static PlanHash ofRelation(byte[] encoded) {
+    return digest(ByteBuffer.wrap(encoded));
+  }
+
   private static PlanHash digest(ByteBuffer bytes) {
     try {
       MessageDigest sha = MessageDigest.getInstance("SHA-256");

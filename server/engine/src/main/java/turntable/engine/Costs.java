@@ -58,9 +58,15 @@ public final class Costs {
     statements.increment();
   }
 
-  void countEarlyRead() {
+  void countRead(boolean early) {
     statements.increment();
-    earlyReads.increment();
+    if (early) {
+      earlyReads.increment();
+    }
+  }
+
+  void addStatementNanos(long nanos) {
+    statementNanos.add(nanos);
   }
 
   public long earlyReads() {

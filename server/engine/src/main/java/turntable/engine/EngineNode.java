@@ -121,6 +121,7 @@ public final class EngineNode implements AutoCloseable {
         new Departure(
             services, settings.self(), writer.transactions().writers(), jobs, writer.leases());
     serve(transport, tables);
+    new ReadBatches(services, costs).serve(transport, queries.computesElsewhere());
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);
       services.batchStart().listen(transport);
@@ -361,7 +362,7 @@ public final class EngineNode implements AutoCloseable {
       throw AgainException.overtaken();
     }
     long[] versions = execution.versionsRead();
-    costs.countEarlyRead();
+    costs.countRead(true);
     return new Reply.Early(versions, rows);
   }
 

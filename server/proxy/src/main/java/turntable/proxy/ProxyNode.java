@@ -35,6 +35,7 @@ import turntable.proxy.admin.EngineEvidence;
 import turntable.proxy.admin.MigrationProcedures;
 import turntable.proxy.admin.StatementCheck;
 import turntable.proxy.admin.SubscriptionCommands;
+import turntable.proxy.batch.Batches;
 import turntable.proxy.ddl.upgrade.DefinitionUpgrade;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.FleetDispatcher;
@@ -84,6 +85,7 @@ public final class ProxyNode implements AutoCloseable {
 
   private final Services services;
   private final Tally tally = new Tally();
+  private final Login login;
   private final Listener listener;
   private final Evacuation evacuation;
   private final int sqlPort;
@@ -167,7 +169,7 @@ public final class ProxyNode implements AutoCloseable {
     discardOrphans(TemporarySchema.ofEarlierRuns(services), hasNamesake);
     services.databases().withdrawUnused();
     Departures departures = new Departures(transport, settings.self());
-    Login login = new Login(services, tally, departures);
+    login = new Login(services, tally, departures);
     listener = new Listener(loops, tls, services.memory(), login::serve);
     evacuation = new Evacuation(services, listener, departures);
     new Arrivals(services, listener, login::resume).open(transport);
@@ -216,6 +218,10 @@ public final class ProxyNode implements AutoCloseable {
 
   public Tally.Totals totals() {
     return tally.totals();
+  }
+
+  public Batches.Counts batchCounts() {
+    return login.batchCounts();
   }
 
   public int sqlPort() {

@@ -20,7 +20,9 @@ public enum Detour {
   /** Each table has row triggers that do nothing. */
   TRIGGER,
   /** Each table has a check that calls a function. */
-  CHECK;
+  CHECK,
+  /** Each lone query is sent three times, so that its last run can be in a batch. */
+  REPEATED;
 
   /** Those that {@code -Ddetours} matches, or all. */
   public static List<Detour> chosen() {

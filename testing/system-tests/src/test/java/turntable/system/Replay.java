@@ -40,6 +40,8 @@ public final class Replay {
   /** Names the column in which a function says how many rows its statement wrote. */
   private static final String WRITTEN = "rows_written";
 
+  private static final int RUNS = 3;
+
   /** Puts rows in words. */
   public interface Reader {
     String read(ResultSet rows) throws SQLException;
@@ -73,7 +75,7 @@ public final class Replay {
   /** What must be defined before these requests are sent. */
   public List<String> definitions(Stream<String> requests) {
     return switch (detour) {
-      case PREPARED, PIPELINE, BINARY, CURSOR -> List.of();
+      case PREPARED, PIPELINE, BINARY, CURSOR, REPEATED -> List.of();
       case AFTER_PREPARE -> List.of("CREATE TABLE " + schema + ".idle (id int)");
       case TRIGGER ->
           List.of(
@@ -128,6 +130,11 @@ public final class Replay {
     try (Statement statement = connection.createStatement()) {
       if (detour == Detour.BINARY && all.size() == 1) {
         statement.unwrap(PGStatement.class).setPrepareThreshold(-1);
+      }
+      if (detour == Detour.REPEATED && all.size() == 1 && isQuery(all.getFirst().sql())) {
+        for (int run = 1; run < RUNS; run++) {
+          statement.execute(all.getFirst().sql());
+        }
       }
       boolean hasRows =
           statement.execute(all.stream().map(Sent::sql).collect(Collectors.joining("\n;")));

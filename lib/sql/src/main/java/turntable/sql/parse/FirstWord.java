@@ -4,12 +4,18 @@ import java.util.Set;
 
 /** What can be told of a statement without parsing it. */
 public final class FirstWord {
-  private static final Set<String> OF_QUERIES_AND_WRITES =
-      Set.of("(", "select", "with", "values", "table", "insert", "update", "delete", "merge");
+  private static final Set<String> OF_QUERIES = Set.of("(", "select", "with", "values", "table");
+  private static final Set<String> OF_WRITES = Set.of("insert", "update", "delete", "merge");
 
   private FirstWord() {}
 
   public static boolean startsQueryOrWrite(String text) {
-    return OF_QUERIES_AND_WRITES.contains(new Lexer(text).next().symbol());
+    String word = new Lexer(text).next().symbol();
+    return OF_QUERIES.contains(word) || OF_WRITES.contains(word);
+  }
+
+  /** A statement that starts with WITH may still write. */
+  public static boolean startsQuery(String text) {
+    return OF_QUERIES.contains(new Lexer(text).next().symbol());
   }
 }

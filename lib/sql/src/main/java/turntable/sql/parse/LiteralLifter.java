@@ -54,6 +54,7 @@ final class LiteralLifter {
   private final StringBuilder text = new StringBuilder();
   private final List<SqlType> types = new ArrayList<>();
   private final List<String> literals = new ArrayList<>();
+  private final List<Shape.Span> spans = new ArrayList<>();
 
   /** For each open parenthesis, whether literals were being lifted outside it. */
   private final BitSet outside = new BitSet();
@@ -141,7 +142,8 @@ final class LiteralLifter {
     }
     return new Shape(
         new Shape.Key(text.append(source, copied, end).toString(), List.copyOf(types)),
-        List.copyOf(literals));
+        List.copyOf(literals),
+        spans);
   }
 
   private void advance() {
@@ -196,10 +198,11 @@ final class LiteralLifter {
         || next.is("with")
         || next.is("without")
         || next.is("array")
-        || (passedMinus && hasTypeBySign(token))) {
+        || (passedMinus && token.kind() == Kind.NUMBER && hasTypeBySign(token.text()))) {
       return true;
     }
     literals.add(literal);
+    spans.add(new Shape.Span(token.kind() == Kind.NUMBER ? start : token.start(), token.end()));
     types.add(
         token.kind() == Kind.NUMBER ? Expression.Literal.numberType(literal) : SqlType.UNKNOWN);
     text.append(source, copied, start)
@@ -214,10 +217,9 @@ final class LiteralLifter {
   }
 
   /** The least integers have a narrower type than their negations, and the parser folds signs. */
-  private static boolean hasTypeBySign(Token number) {
-    return number.kind() == Kind.NUMBER
-        && !Expression.Literal.numberType(number.text())
-            .equals(Expression.Literal.numberType("-" + number.text()));
+  static boolean hasTypeBySign(String number) {
+    return !Expression.Literal.numberType(number)
+        .equals(Expression.Literal.numberType("-" + number));
   }
 
   private void track() {

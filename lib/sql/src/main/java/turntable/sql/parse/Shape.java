@@ -17,7 +17,10 @@ import turntable.sql.type.Types;
  *
  * @param literals for each parameter, the text of its literal
  */
-public record Shape(Key key, List<String> literals) {
+public record Shape(Key key, List<String> literals, List<Span> spans) {
+  /** Where a literal stands in the text, with its quotes or its sign. */
+  public record Span(int start, int end) {}
+
   /** {@code types} are the declared types: a number's own, and UNKNOWN for a string. */
   public record Key(String text, List<SqlType> types) {}
 
@@ -41,6 +44,12 @@ public record Shape(Key key, List<String> literals) {
    * the literals.
    */
   public @Nullable List<Object> values(List<SqlType> types, Environment environment) {
+    return values(literals, types, environment);
+  }
+
+  /** The same for the literals of another text of this shape. */
+  public static @Nullable List<Object> values(
+      List<String> literals, List<SqlType> types, Environment environment) {
     List<Object> values = new ArrayList<>(literals.size());
     for (int i = 0; i < literals.size(); i++) {
       SqlType type = types.get(i);

@@ -51,7 +51,11 @@ public sealed interface Statement
       @Nullable Isolation isolation, @Nullable Boolean readOnly, @Nullable Boolean deferrable) {}
 
   /** {@code start} is set for START TRANSACTION, whose command tag differs. */
-  record Begin(TransactionModes modes, boolean start) implements TransactionControl {}
+  record Begin(TransactionModes modes, boolean start) implements TransactionControl {
+    public String tag() {
+      return start ? "START TRANSACTION" : "BEGIN";
+    }
+  }
 
   record Commit(boolean chain) implements TransactionControl {}
 

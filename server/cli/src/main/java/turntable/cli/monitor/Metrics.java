@@ -20,6 +20,7 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
+import turntable.proxy.batch.Batches;
 import turntable.proxy.protocol.Tally;
 import turntable.proxy.settings.ProxySettings;
 import turntable.sql.memory.MemoryAccount;
@@ -122,6 +123,14 @@ public final class Metrics {
         totals.micros() / MICROS_PER_SECOND);
     page.values(
         "errors_total", "Errors sent to clients that are logged in.", "sqlstate", totals.errors());
+    Batches.Counts batches = proxy.batchCounts();
+    page.value("batched_statements_total", "Statements that ran in batches.", batches.served());
+    page.values(
+        "unbatched_statements_total",
+        "Statements that ran on their sessions' own threads.",
+        "reason",
+        batches.missed().entrySet().stream()
+            .collect(Collectors.toMap(each -> label(each.getKey()), Map.Entry::getValue)));
   }
 
   public static void ofEngine(Exposition page, EngineNode engine) {

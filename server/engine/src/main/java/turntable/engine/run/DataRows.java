@@ -53,7 +53,7 @@ public final class DataRows implements AutoCloseable {
     return new DataRows(stream, types, List.of(), true, FixedZone.UTC);
   }
 
-  private DataRows(
+  DataRows(
       BatchStream stream,
       List<SqlType> types,
       List<Boolean> formats,
@@ -71,10 +71,15 @@ public final class DataRows implements AutoCloseable {
   }
 
   Reply.Rows next() {
+    return next(CHUNK_BYTES);
+  }
+
+  /** The next rows, up to the one that fills so many bytes. */
+  Reply.Rows next(int bytes) {
     if (failure != null) {
       throw failure;
     }
-    WireBuffer out = new WireBuffer(batch == null ? FIRST_BYTES : CHUNK_BYTES + FIRST_BYTES);
+    WireBuffer out = new WireBuffer(batch == null ? FIRST_BYTES : bytes + FIRST_BYTES);
     int count = 0;
     while (true) {
       if (batch == null || row == batch.size()) {
@@ -89,7 +94,7 @@ public final class DataRows implements AutoCloseable {
         }
         row = 0;
       }
-      if (batch == null || out.size() >= CHUNK_BYTES) {
+      if (batch == null || out.size() >= bytes) {
         return new Reply.Rows(out.toBytes(), count, batch != null);
       }
       if (asValues) {

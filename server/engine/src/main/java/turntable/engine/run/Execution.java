@@ -16,7 +16,6 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceReply;
 import turntable.engineapi.Call;
@@ -86,7 +85,7 @@ public final class Execution {
     this.slots = services.plans().slots(call);
     WorkMemory.expectValue(call.parameters().length);
     this.parameters = Values.decode(call.parameters());
-    this.sessionZone = call.zone().equals("Z") ? ZoneOffset.UTC : ZoneId.of(call.zone());
+    this.sessionZone = zoneOf(call.zone());
     this.views = new View[slots.size()];
     this.speculation = null;
     if (call.retrace() instanceof Retrace.Later) {
@@ -112,6 +111,10 @@ public final class Execution {
   /** A new run of the same call, with other values for some of its parameters. */
   public Execution within(Speculation given, Map<Integer, ?> replaced) {
     return new Execution(this, given, replaced);
+  }
+
+  static ZoneId zoneOf(String id) {
+    return id.equals("Z") ? ZoneOffset.UTC : ZoneId.of(id);
   }
 
   private void prepareSaved() {
@@ -372,8 +375,7 @@ public final class Execution {
 
   /** The environment in which this engine runs queries. */
   public Environment surroundings(boolean recheck) {
-    Environment own =
-        new Surroundings(services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC, recheck);
+    Environment own = new Surroundings(services.zoneOfQueries(sessionZone), recheck);
     return fixedDraw == null ? own : own.withFixedDraw(fixedDraw);
   }
 

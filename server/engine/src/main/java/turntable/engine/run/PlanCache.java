@@ -4,8 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Call;
 import turntable.engineapi.PlanHash;
+import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
@@ -25,6 +27,8 @@ public final class PlanCache {
 
   private record OneText(PlanHash hash, long textId) {}
 
+  private record Hashed(Relation relation, int bytes) {}
+
   private record Cached(Compiled statement, int bytes) {}
 
   private final QueryEngine engine;
@@ -33,6 +37,7 @@ public final class PlanCache {
   private final Cache<Record, Cached> plans;
 
   private final Cache<Encoded, Relation> relations;
+  private final Cache<PlanHash, Hashed> relationsByHash;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Encoded(byte[] bytes) {
@@ -61,12 +66,36 @@ public final class PlanCache {
             .weigher((Encoded key, Relation _) -> key.bytes().length * RELATION_GROWTH)
             .executor(Runnable::run)
             .build();
+    this.relationsByHash =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes / 4)
+            .weigher((PlanHash _, Hashed known) -> known.bytes())
+            .executor(Runnable::run)
+            .build();
   }
 
   List<Relation> slots(Call call) {
-    return call.slots()
-        .relations(
-            bytes -> relations.get(new Encoded(bytes), key -> Slots.CODEC.fromBytes(key.bytes())));
+    return call.slots().relations(this::decode);
+  }
+
+  private Relation decode(byte[] relation) {
+    return relations.get(new Encoded(relation), key -> Slots.CODEC.fromBytes(key.bytes()));
+  }
+
+  /** Null if the slot does not bring it, and no earlier one has. */
+  @Nullable Relation relationIn(ReadBatch.Slot slot) {
+    byte[] encoded = slot.encoded();
+    Hashed known =
+        encoded == null
+            ? relationsByHash.getIfPresent(slot.table())
+            : relationsByHash.get(
+                slot.table(), _ -> new Hashed(decode(encoded), encoded.length * RELATION_GROWTH));
+    return known == null ? null : known.relation();
+  }
+
+  @Nullable Compiled find(PlanHash hash) {
+    Cached cached = plans.getIfPresent(hash);
+    return cached == null ? null : cached.statement();
   }
 
   Compiled get(Call call) {

@@ -1,5 +1,7 @@
 package turntable.engine.run;
 
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
@@ -46,6 +48,11 @@ public record Services(
         batchAnswers,
         new Profiles(),
         new BatchStart());
+  }
+
+  /** The one in which this engine computes, for a session that has the other. */
+  ZoneId zoneOfQueries(ZoneId ofSession) {
+    return engine == Engine.A ? ofSession : ZoneOffset.UTC;
   }
 
   public static Deadline catalogDeadline() {

@@ -14,19 +14,16 @@ import turntable.proxy.cursor.Portal;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
-import turntable.proxy.execution.EarlyReads;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.piece.OnePiece;
 import turntable.proxy.piece.Sent;
 import turntable.proxy.plan.PlanCache;
-import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.routine.Commands;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
-import turntable.proxy.session.SessionState;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.session.UsableSchemas;
 import turntable.proxy.transaction.Place;
@@ -55,7 +52,6 @@ public final class Statements {
   private final CommandContext context;
   private final TransactionState transaction;
   private final Planning planning;
-  private final EarlyReads early;
   private final Executor executor;
   private final SchemaCommands schema;
   private final OnePiece piece;
@@ -68,9 +64,7 @@ public final class Statements {
     this.session = session;
     this.transaction = session.transaction();
     this.planning = new Planning(session);
-    this.early = new EarlyReads(session.host());
-    this.executor =
-        new Executor(session.host(), planning, early, new ForeignKeys(session, planning));
+    this.executor = new Executor(session.host(), planning, new ForeignKeys(session, planning));
     RoutineRunner routines = new RoutineRunner(session, planning, executor, new ForRoutines());
     session.nesting().runRoutinesWith(routines);
     this.context =
@@ -176,16 +170,7 @@ public final class Statements {
       // Its Execute is on its way, and confirms it.
       planned.fixTypes();
     } else if (prepared instanceof Planned planned) {
-      planning.confirmAndFix(
-          planned,
-          plan -> {
-            SessionState state = session.host().state();
-            Call call =
-                plan.route().allows(Shortcut.EARLY_READ, state.conditions())
-                    ? foreseen.apply(planned)
-                    : null;
-            return call == null ? null : early.start(plan, planned, call, state);
-          });
+      planning.confirmAndFix(planned);
     }
     return prepared;
   }
@@ -301,11 +286,6 @@ public final class Statements {
       transaction.touch(Session.now());
       schema.discardTemporary(new Call(List.of(), null, Place.ALONE));
     }
-  }
-
-  /** For when the client is about to be told that it may send more, or has gone. */
-  public void endEarlyRead() {
-    early.end();
   }
 
   public void endImplicitTransaction() {

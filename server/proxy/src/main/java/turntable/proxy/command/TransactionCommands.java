@@ -30,7 +30,7 @@ final class TransactionCommands {
               SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         openBlock(begin.modes());
-        yield begin.start() ? "START TRANSACTION" : "BEGIN";
+        yield begin.tag();
       }
       case Statement.Commit(boolean chain) -> end("COMMIT", !transaction.failed(), chain);
       case Statement.Rollback(boolean chain) -> end("ROLLBACK", false, chain);

@@ -99,6 +99,10 @@ public final class Cursor {
     return unsettled;
   }
 
+  boolean isAfterLast() {
+    return afterLast;
+  }
+
   public boolean isOnRow() {
     return position > 0 && !afterLast;
   }

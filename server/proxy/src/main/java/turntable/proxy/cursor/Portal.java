@@ -108,6 +108,10 @@ public final class Portal {
     return cursor;
   }
 
+  boolean isFinished() {
+    return cursor != null && cursor.isAfterLast();
+  }
+
   boolean hasFailed() {
     return cursor == null ? started : cursor.hasFailed();
   }

@@ -127,6 +127,12 @@ public final class Portals implements OpenCursors {
     closeIf((name, each) -> each.number() >= mark && !inner.contains(name));
   }
 
+  /** Whether none is open, but for an unnamed one that has given all its rows. */
+  public boolean areAllFinished() {
+    Portal unnamed = find("");
+    return byName.isEmpty() || (byName.size() == 1 && unnamed != null && unnamed.isFinished());
+  }
+
   public long rowBytes() {
     return byName.values().stream().mapToLong(each -> each.portal().rowBytes()).sum();
   }

@@ -13,7 +13,7 @@ import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.piece.Courier;
-import turntable.proxy.dispatch.read.EarlyRead;
+import turntable.proxy.dispatch.read.BatchLinks;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.sequence.SequenceAccess;
@@ -30,11 +30,7 @@ public interface Dispatcher extends Runner {
 
   Transaction begin(Transaction.Isolation isolation);
 
-  /**
-   * Starts a read whose answer depends only on its tables, parameters and time zone, before its
-   * read point is asked for. Null if that is unlikely to help.
-   */
-  @Nullable EarlyRead startEarly(Statement statement, Invocation invocation);
+  BatchLinks batches();
 
   /** Refuses a feature until the cluster has been raised to this version. */
   void requireVersion(int version, String feature);

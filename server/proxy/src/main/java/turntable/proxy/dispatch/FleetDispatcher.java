@@ -31,7 +31,6 @@ import turntable.metadata.Mirror;
 import turntable.metadata.Premises;
 import turntable.net.Address;
 import turntable.net.Deadline;
-import turntable.net.Loop;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -48,8 +47,7 @@ import turntable.proxy.dispatch.lock.Lockable;
 import turntable.proxy.dispatch.lock.Readers;
 import turntable.proxy.dispatch.lock.TableGrantedException;
 import turntable.proxy.dispatch.piece.Courier;
-import turntable.proxy.dispatch.read.EarlyRead;
-import turntable.proxy.dispatch.read.KnownHeads;
+import turntable.proxy.dispatch.read.BatchLinks;
 import turntable.proxy.dispatch.read.Reading;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.Cancellation;
@@ -74,9 +72,6 @@ import turntable.sql.schema.Relation;
  * {@code self}.
  */
 public final class FleetDispatcher implements Dispatcher {
-  /** Between machines, a round trip costs a read more than running twice now and then. */
-  private static final long ONE_MACHINE_NANOS = 300_000;
-
   private static final Duration QUESTION_WAIT = Duration.ofSeconds(2);
 
   /** Warming only saves time, so a slow node must not hold a flip up. The loading goes on. */
@@ -92,7 +87,6 @@ public final class FleetDispatcher implements Dispatcher {
   private final SequenceAccess sequences;
   private final Readers readers;
   private final Courier courier;
-  private final KnownHeads known = new KnownHeads();
 
   public FleetDispatcher(
       Transport transport, Catalog catalog, Mirror mirror, IdSource ids, Address self) {
@@ -121,26 +115,13 @@ public final class FleetDispatcher implements Dispatcher {
   @Override
   public ReadPoint readPoint(long[] tableIds) {
     try (RetryBudget budget = RetryBudget.resume()) {
-      ReadPoint point = links.readPoint(tableIds, budget);
-      known.note(tableIds, point);
-      return point;
+      return links.readPoint(tableIds, budget);
     }
   }
 
   @Override
-  public @Nullable EarlyRead startEarly(Statement statement, Invocation invocation) {
-    // The longer the queues, the more early reads are overtaken by writes and must run twice.
-    Loop loop = Loop.current();
-    if (loop != null
-        && loop.isBusy()
-        && links.catalog().leastRoundTripNanos() < ONE_MACHINE_NANOS) {
-      return null;
-    }
-    ReadPoint guess =
-        statement.earlyOdds().worthTrying() ? known.guess(statement.tableIds()) : null;
-    return guess == null
-        ? null
-        : new Reading(links, statement, invocation, Scope.of(guess)).startEarly(this);
+  public BatchLinks batches() {
+    return new BatchLinks(links);
   }
 
   @Override

@@ -450,6 +450,11 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public boolean freeLocksIfOnlyHere() {
+    return isBlank() && marks == null && owner.freeIfOnlyHere();
+  }
+
+  @Override
   public Set<Long> lockedOnlyHere() {
     return owner.keptOnlyHere();
   }

@@ -227,4 +227,7 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
 
   /** Never fails, and does nothing once the transaction is over. */
   void rollback();
+
+  /** For one that is about to end. True if it then holds nothing, so that its end cannot wait. */
+  boolean freeLocksIfOnlyHere();
 }

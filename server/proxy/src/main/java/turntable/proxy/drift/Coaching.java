@@ -53,6 +53,11 @@ final class Coaching {
     this.dispatcher = dispatcher;
   }
 
+  /** Whether it could take up an offer now. */
+  boolean isOpen() {
+    return !rollOf(catalog.fleet()).newcomers().isEmpty() && places.availablePermits() > 0;
+  }
+
   /** Offers a statement that has just taken {@code micros} on that engine. */
   void offer(
       Statement statement, Invocation invocation, ReadPoint point, Engine engine, long micros) {

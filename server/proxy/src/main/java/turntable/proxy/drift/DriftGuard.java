@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
@@ -334,17 +335,10 @@ public final class DriftGuard implements AutoCloseable {
     long start = System.nanoTime();
     try {
       Result result = passage.onAllowedNodes(() -> passage.runner.run(statement, allowed, point));
-      long now = System.nanoTime();
-      meter.ran(result.engine(), (now - start) / 1_000);
-      // A sample of a quarantined run would wait for the release, and then judge the old fault.
-      if (committedSchema && bans.on(watch).isEmpty()) {
-        sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
-      }
-      if (committedSchema && !Shapes.isLong(statement)) {
-        coaching.offer(statement, invocation, point, result.engine(), (now - start) / 1_000);
-        if (result.engine() == Engine.A) {
-          rehearsal.offer(statement, invocation, point, (now - start) / 1_000);
-        }
+      long micros = (System.nanoTime() - start) / 1_000;
+      meter.ran(result.engine(), micros);
+      if (committedSchema) {
+        offer(watch, new Run(statement, invocation, point), result.engine(), micros);
       }
       return result;
     } catch (SqlException e) {
@@ -366,6 +360,87 @@ public final class DriftGuard implements AutoCloseable {
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
       }
       throw e;
+    }
+  }
+
+  /** One run of a statement, as a sample or a rehearsal could repeat it. */
+  public record Run(Statement statement, Invocation invocation, ReadPoint point) {}
+
+  private void offer(Watch watch, Run run, Engine engine, long micros) {
+    // A sample of a quarantined run would wait for the release, and then judge the old fault.
+    if (bans.on(watch).isEmpty()) {
+      sampler.offer(watch, run.statement, run.invocation, run.point, System.nanoTime(), micros);
+    }
+    if (!Shapes.isLong(run.statement)) {
+      coaching.offer(run.statement, run.invocation, run.point, engine, micros);
+      if (engine == Engine.A) {
+        rehearsal.offer(run.statement, run.invocation, run.point, micros);
+      }
+    }
+  }
+
+  /** Null unless the read has run in this zone, and its further runs need nothing that waits. */
+  public @Nullable Clearance clear(Statement read, ZoneId zone) {
+    Watch watch = shapes.watchOf(read, zone);
+    List<Quarantine.Ban> known = quarantines.current().bans();
+    if (watch == null || watch.known.needsEngineA()) {
+      return null;
+    }
+    bans.compare(watch, read);
+    return bans.on(watch).isEmpty() ? new Clearance(watch, read, known) : null;
+  }
+
+  /** Leave for a read, on any similar tables, to run in batches. None of its methods waits. */
+  public final class Clearance {
+    private final Watch watch;
+    private final Statement model;
+
+    /** None of these covers it. */
+    private final List<Quarantine.Ban> compared;
+
+    private Clearance(Watch watch, Statement model, List<Quarantine.Ban> compared) {
+      this.watch = watch;
+      this.model = model;
+      this.compared = compared;
+    }
+
+    /** {@code quarantine} must be as new as the read's read point. */
+    public boolean holdsFor(long[] tableIds, Quarantine quarantine) {
+      return !watch.known.needsEngineA()
+          && quarantine.bans().equals(compared)
+          && !verifies(tableIds, quarantine);
+    }
+
+    public boolean admitsB() {
+      return watch.known.verdict() == Verdict.PASSED && watch.judgedUnder(witnesses.builds());
+    }
+
+    /**
+     * Leaves the record that any run does. The run is made only if something needs it.
+     *
+     * @param engine null for an answer from the cache
+     */
+    public void noteRun(
+        long[] tableIds,
+        @Nullable Engine engine,
+        long micros,
+        Supplier<Run> run,
+        Supplier<Caller> caller) {
+      shapes.seenOn(watch, model, tableIds);
+      if (watch.known.verdict() != Verdict.PASSED) {
+        shapes.called(watch, run.get().statement, caller.get(), counts);
+      }
+      if (engine == null) {
+        return;
+      }
+      meter.ran(engine, micros);
+      if (sampler.wants(watch, System.nanoTime())
+          || coaching.isOpen()
+          || (engine == Engine.A && rehearsal.isOpen())) {
+        offer(watch, run.get(), engine, micros);
+      } else {
+        watch.runs.increment();
+      }
     }
   }
 
@@ -541,8 +616,12 @@ public final class DriftGuard implements AutoCloseable {
 
   /** Whether one of its tables is set to have every statement compared first. */
   public boolean verifies(Statement statement) {
-    List<Long> verified = quarantines.current().verified();
-    return !verified.isEmpty() && Arrays.stream(statement.tableIds()).anyMatch(verified::contains);
+    return verifies(statement.tableIds(), quarantines.current());
+  }
+
+  private static boolean verifies(long[] tableIds, Quarantine quarantine) {
+    List<Long> verified = quarantine.verified();
+    return !verified.isEmpty() && Arrays.stream(tableIds).anyMatch(verified::contains);
   }
 
   @Override

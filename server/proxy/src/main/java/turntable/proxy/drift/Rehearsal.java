@@ -48,6 +48,12 @@ final class Rehearsal {
     askedUntil = wanted ? Deadline.after(LAPSE) : null;
   }
 
+  /** Whether it could take up an offer now. */
+  boolean isOpen() {
+    Deadline until = askedUntil;
+    return until != null && !until.passed() && places.availablePermits() > 0;
+  }
+
   /** Offers a statement that has just taken {@code micros} on engine A. */
   void offer(Statement statement, Invocation invocation, ReadPoint point, long micros) {
     Deadline until = askedUntil;

@@ -87,6 +87,11 @@ final class Sampler {
     this.meter = meter;
   }
 
+  /** Whether {@link #offer} would do more than count a run. */
+  boolean wants(Watch watch, long now) {
+    return watch.firstRun == null || now - watch.offeredAt > OFFER_GAP_NANOS;
+  }
+
   void offer(
       Watch watch,
       Statement statement,

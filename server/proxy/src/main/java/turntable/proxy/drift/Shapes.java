@@ -103,10 +103,7 @@ final class Shapes {
       @Nullable List<@Nullable Object> parameters,
       ZoneId sessionZone,
       Supplier<? extends @Nullable Caller> sender) {
-    ZoneId zone =
-        statement.bound().volatility() == ScalarFunction.Volatility.IMMUTABLE
-            ? ZoneOffset.UTC
-            : sessionZone;
+    ZoneId zone = zoneOf(statement, sessionZone);
     if (statement.notes().get(zone) instanceof Watch watch) {
       noteUse(watch, statement, zone, sender);
       return again(watch);
@@ -140,14 +137,41 @@ final class Shapes {
 
   private void noteUse(
       Watch watch, Statement statement, ZoneId zone, Supplier<? extends @Nullable Caller> sender) {
-    long mark = ToldUses.markOf(watch.key, statement);
+    long mark = ToldUses.markOf(watch.key, statement, statement.tableIds());
     Caller caller = told.has(mark) ? null : sender.get();
     if (caller != null && !caller.application().equals(Caller.SCHEMA_CHANGE)) {
       statement.notes().putIfAbsent(zone, watch);
-      if (uses.offer(new ControlProtocol.Use(watch.key, tablesOf(statement)))) {
-        told.add(mark);
-      }
+      tell(watch, tablesOf(statement), mark);
     }
+  }
+
+  /** For a client's read like {@code model}, on these tables. */
+  void seenOn(Watch watch, Statement model, long[] tableIds) {
+    long mark = ToldUses.markOf(watch.key, model, tableIds);
+    if (!told.has(mark)) {
+      tell(watch, tableIds, mark);
+    }
+    again(watch);
+  }
+
+  private void tell(Watch watch, long[] tableIds, long mark) {
+    if (uses.offer(new ControlProtocol.Use(watch.key, tableIds))) {
+      told.add(mark);
+    }
+  }
+
+  /** Null unless its shape has run in this zone. */
+  @Nullable Watch watchOf(Statement statement, ZoneId sessionZone) {
+    ZoneId zone = zoneOf(statement, sessionZone);
+    return statement.notes().get(zone) instanceof Watch watch
+        ? watch
+        : watches.getIfPresent(keyOf(statement, zone));
+  }
+
+  private static ZoneId zoneOf(Statement statement, ZoneId ofSession) {
+    return statement.bound().volatility() == ScalarFunction.Volatility.IMMUTABLE
+        ? ZoneOffset.UTC
+        : ofSession;
   }
 
   static long keyOf(Statement statement, ZoneId zone) {

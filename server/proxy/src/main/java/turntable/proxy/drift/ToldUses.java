@@ -19,9 +19,9 @@ final class ToldUses {
   }
 
   /** A statement that is bound again has new notes, and so a new mark. */
-  static long markOf(long shape, Statement statement) {
+  static long markOf(long shape, Statement statement, long[] tableIds) {
     long mark = HashCommon.murmurHash3(shape) + System.identityHashCode(statement.notes());
-    for (long table : statement.tableIds()) {
+    for (long table : tableIds) {
       mark = HashCommon.murmurHash3(mark) + table;
     }
     return HashCommon.murmurHash3(mark);

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.plan.Condition;
 import turntable.proxy.plan.Conditions;
+import turntable.proxy.planning.BindMessage;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Replies.Field;
@@ -66,17 +67,13 @@ public record Call(
    * Whether the value at {@code index} is binary, under a list that has no entry, one for all, or
    * one for each.
    */
-  public static boolean isBinary(List<Boolean> formats, int index) {
-    return !formats.isEmpty() && formats.get(formats.size() == 1 ? 0 : index);
-  }
-
   public static List<Field> inFormats(List<Field> fields, List<Boolean> formats) {
     if (!formats.contains(true)) {
       return fields;
     }
     List<Field> formatted = new ArrayList<>(fields.size());
     for (int i = 0; i < fields.size(); i++) {
-      formatted.add(fields.get(i).inFormat(isBinary(formats, i)));
+      formatted.add(fields.get(i).inFormat(BindMessage.isBinary(formats, i)));
     }
     return formatted;
   }

@@ -39,13 +39,11 @@ import turntable.sql.SqlState;
  */
 public final class EngineCalls {
   private final StatementHost host;
-  private final EarlyReads early;
   private final Supplier<Caller> caller = this::caller;
   private boolean forSchemaChange;
 
-  EngineCalls(StatementHost host, EarlyReads early) {
+  EngineCalls(StatementHost host) {
     this.host = host;
-    this.early = early;
   }
 
   /**
@@ -89,7 +87,7 @@ public final class EngineCalls {
     try {
       return run(
           session,
-          early.inPlaceOf(confirmed.runner()),
+          confirmed.runner(),
           statement,
           invocation,
           requireNonNull(confirmed.point()),

@@ -25,19 +25,17 @@ public final class Executor {
   private final StatementHost host;
   private final TransactionState transaction;
   private final Planning planning;
-  private final EarlyReads early;
   private final AfterWrites after;
   private final EngineCalls engines;
   private final Writes writes;
   private final Paths paths;
 
-  public Executor(StatementHost host, Planning planning, EarlyReads early, AfterWrites after) {
+  public Executor(StatementHost host, Planning planning, AfterWrites after) {
     this.host = host;
     this.transaction = host.transaction();
     this.planning = planning;
-    this.early = early;
     this.after = after;
-    this.engines = new EngineCalls(host, early);
+    this.engines = new EngineCalls(host);
     this.writes = new Writes(host, engines, after, () -> after.newQueue(this));
     this.paths = new Paths(host, engines, writes);
   }
@@ -168,6 +166,6 @@ public final class Executor {
   }
 
   private Outcome repeat(Execution execution, StatementRun.Body body) {
-    return new StatementRun(host, planning, early, after, execution, body).toEnd();
+    return new StatementRun(host, planning, after, execution, body).toEnd();
   }
 }

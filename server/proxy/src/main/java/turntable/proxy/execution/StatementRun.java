@@ -11,7 +11,6 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Conditions;
-import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
@@ -34,7 +33,6 @@ final class StatementRun {
   private final StatementHost host;
   private final TransactionState transaction;
   private final Planning planning;
-  private final EarlyReads earlyReads;
   private final AfterWrites after;
   private final Execution execution;
   private final PlanSource source;
@@ -52,16 +50,10 @@ final class StatementRun {
   private @Nullable ReadPoint taken;
 
   StatementRun(
-      StatementHost host,
-      Planning planning,
-      EarlyReads earlyReads,
-      AfterWrites after,
-      Execution execution,
-      Body body) {
+      StatementHost host, Planning planning, AfterWrites after, Execution execution, Body body) {
     this.host = host;
     this.transaction = host.transaction();
     this.planning = planning;
-    this.earlyReads = earlyReads;
     this.after = after;
     this.execution = execution;
     this.source = execution.source();
@@ -84,9 +76,7 @@ final class StatementRun {
       SessionState session = host.state();
       Conditions conditions = execution.addTo(session.conditions());
       Confirmed assumed = first ? assume(statement, conditions) : null;
-      return assumed != null
-          ? writeEarly(statement, assumed)
-          : runAtReadPoint(statement, session, conditions);
+      return assumed != null ? writeEarly(statement, assumed) : runAtReadPoint(statement, session);
     } catch (SqlException error) {
       // A name that the proxy wrote may have failed only because of a rename.
       if (error.state().code().startsWith("42") && !source.holdsUnder(transaction.entries())) {
@@ -94,8 +84,6 @@ final class StatementRun {
         throw new StalePlanException();
       }
       throw confirmed == null ? error : transaction.view().withOrigin(error, confirmed.plan());
-    } finally {
-      earlyReads.end();
     }
   }
 
@@ -125,19 +113,10 @@ final class StatementRun {
     }
   }
 
-  private Attempt<Outcome> runAtReadPoint(
-      Planned statement, SessionState session, Conditions conditions) {
+  private Attempt<Outcome> runAtReadPoint(Planned statement, SessionState session) {
     ReadPoint ready = taken;
     taken = null;
-    Confirmed snapshot =
-        planning.confirm(
-            statement,
-            call.place(),
-            plan ->
-                plan.route().allows(Shortcut.EARLY_READ, conditions)
-                    ? earlyReads.start(plan, statement, call, session)
-                    : null,
-            ready);
+    Confirmed snapshot = planning.confirm(statement, call.place(), ready);
     confirmed = snapshot;
     statement.releasePlan();
     if (!source.holdsUnder(snapshot.entries())) {

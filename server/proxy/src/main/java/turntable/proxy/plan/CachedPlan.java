@@ -113,6 +113,13 @@ public final class CachedPlan {
     return plan;
   }
 
+  /** Whether its names mean only tables that have rows of their own, in one piece. */
+  public boolean namesOnlyPlainTables() {
+    return arePlain(lookups)
+        && lookups.stream()
+            .allMatch(name -> name.found() == null || name.found().kind() == Entry.Kind.TABLE);
+  }
+
   private static boolean arePlain(List<Names.Lookup> lookups) {
     for (Names.Lookup lookup : lookups) {
       Item table = lookup.found();
@@ -201,6 +208,11 @@ public final class CachedPlan {
         lookups.stream().anyMatch(each -> each.found() != null || !Routine.isSlotName(each.name()));
     agreedWith = names.entries().stamp();
     fields = fieldsOf(bound);
+  }
+
+  /** Its {@link #fields} on similar tables, given by slot. */
+  public List<Field> fieldsOn(long[] oids) {
+    return new ResultFields(bound().results(), oids);
   }
 
   private static List<Field> fieldsOf(BoundStatement bound) {
@@ -348,18 +360,29 @@ public final class CachedPlan {
   }
 
   /** Stands for this plan, and for any made in the same way, without keeping it alive. */
-  Object stamp() {
-    List<Object> parts = new ArrayList<>(4);
-    parts.add(stamp);
+  public Object stamp() {
     // The look-ups of a plan and of those made from it are in different orders. Their slots agree.
-    for (Relation relation : bound().relations()) {
-      parts.add(relation.id());
-    }
+    long[] slots = new long[bound().relations().size()];
+    Arrays.setAll(slots, slot -> bound().relations().get(slot).id());
+    List<Item> named = new ArrayList<>(lookups.size());
     for (Names.Lookup lookup : lookups) {
       if (lookup.found() != null) {
-        parts.add(lookup.found().id());
-        parts.add(lookup.found().entry().definedAt());
+        named.add(lookup.found());
       }
+    }
+    return stampOn(slots, named);
+  }
+
+  /** The {@link #stamp} of the same plan on similar tables, given by slot and as they are named. */
+  public Object stampOn(long[] slots, List<Item> named) {
+    List<Object> parts = new ArrayList<>(4);
+    parts.add(stamp);
+    for (long id : slots) {
+      parts.add(id);
+    }
+    for (Item item : named) {
+      parts.add(item.id());
+      parts.add(item.entry().definedAt());
     }
     return parts;
   }

@@ -184,7 +184,7 @@ public final class Names implements Namespace {
   }
 
   /** What a name in a statement means, if that is a stored table. */
-  @Nullable Relation findTable(@Nullable String schema, String name) {
+  public @Nullable Relation findTable(@Nullable String schema, String name) {
     try {
       for (String each : schema == null ? searchPath() : List.of(schema)) {
         Relation found = find(each, name);

@@ -15,6 +15,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.DefinitionSizes;
+import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 
 /**
@@ -134,6 +135,26 @@ public final class PlanCache {
       busy.offer(key, plan);
     }
     return plan;
+  }
+
+  /** Whether the same statement on any tables of the same structure has this plan too. */
+  public boolean isTemplate(Key key, CachedPlan plan, Names names) {
+    CachedPlan made = templates.apply(key, names);
+    return made != null && made.written().equals(plan.written());
+  }
+
+  /** A plan that {@link #isTemplate}, with these tables in its slots. */
+  public CachedPlan on(CachedPlan template, String text, List<Relation> slots, Names names) {
+    return templates.on(template, text, slots, names);
+  }
+
+  public TableArguments.Argument argumentOf(Relation table) {
+    return templates.argumentOf(table);
+  }
+
+  /** An estimate of what a plan keeps alive, if it shares nothing. */
+  public static long bytesOf(Key key, CachedPlan plan) {
+    return bytesOfUnshared(key.text()) + excessBytes(key, plan) + definitionBytes(plan);
   }
 
   /**

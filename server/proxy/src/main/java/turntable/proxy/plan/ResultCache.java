@@ -27,7 +27,8 @@ public final class ResultCache {
   /** An estimate of what an entry costs besides its rows. */
   private static final int ENTRY_BYTES = 500;
 
-  private record Key(
+  /** {@code plan} is a {@link CachedPlan#stamp}. */
+  public record Key(
       Object plan,
       Invocation.Question question,
       @Nullable Engine forced,
@@ -70,44 +71,51 @@ public final class ResultCache {
     for (long id : plan.statement().tableIds()) {
       versions.add(requireNonNull(point.tables().get(id)).version());
     }
-    Key key = key(plan, invocation, roleId, quarantine);
+    Key key = new Key(plan.stamp(), invocation.question(), invocation.forced(), roleId, quarantine);
+    List<Chunk> cached = find(key, versions);
+    if (cached == null) {
+      return new Recording(key, versions, engine.get());
+    }
+    long rows = 0;
+    for (Chunk chunk : cached) {
+      rows += chunk.rows();
+    }
+    rowsFound.accept(rows);
+    return RowSource.of(cached);
+  }
+
+  /** {@code versions} are those of the plan's tables, at a confirmed read point. */
+  public @Nullable List<Chunk> find(Key key, List<Long> versions) {
     Entry cached = results.getIfPresent(key);
     if (cached == null || !cached.versions().equals(versions)) {
-      return new Recording(
-          key, new Entry(versions, new ArrayList<>(1), cached != null), engine.get());
+      return null;
     }
     if (cached.changing()) {
       results.asMap().replace(key, cached, new Entry(versions, cached.chunks(), false));
     }
-    long rows = 0;
-    for (Chunk chunk : cached.chunks()) {
-      rows += chunk.rows();
-    }
-    rowsFound.accept(rows);
-    return RowSource.of(cached.chunks());
+    return cached.chunks();
+  }
+
+  public void put(Key key, List<Long> versions, List<Chunk> chunks) {
+    results.asMap().compute(key, (_, older) -> new Entry(versions, chunks, older != null));
   }
 
   /** Whether the answer is likely to be here, whatever the read point will be. */
-  public boolean mayHave(
-      CachedPlan plan, Invocation invocation, long roleId, Quarantine quarantine) {
-    Entry cached = results.getIfPresent(key(plan, invocation, roleId, quarantine));
+  public boolean mayHave(Key key) {
+    Entry cached = results.getIfPresent(key);
     return cached != null && !cached.changing();
-  }
-
-  private static Key key(
-      CachedPlan plan, Invocation invocation, long roleId, Quarantine quarantine) {
-    return new Key(plan.stamp(), invocation.question(), invocation.forced(), roleId, quarantine);
   }
 
   private final class Recording implements RowSource {
     private final Key key;
-    private final Entry entry;
+    private final List<Long> versions;
+    private final List<Chunk> chunks = new ArrayList<>(1);
     private final RowSource rows;
 
     private long bytes;
 
-    Recording(Key key, Entry entry, RowSource rows) {
-      this.entry = entry;
+    Recording(Key key, List<Long> versions, RowSource rows) {
+      this.versions = versions;
       this.key = key;
       this.rows = rows;
       this.bytes = key.bytes();
@@ -118,10 +126,9 @@ public final class ResultCache {
       Chunk chunk = rows.next();
       bytes += chunk == null ? 0 : chunk.dataRows().length;
       if (bytes <= MAX_RESULT_BYTES && chunk == null) {
-        results.put(
-            key, new Entry(entry.versions(), List.copyOf(entry.chunks()), entry.changing()));
+        put(key, versions, List.copyOf(chunks));
       } else if (bytes <= MAX_RESULT_BYTES) {
-        entry.chunks().add(chunk);
+        chunks.add(chunk);
       }
       return chunk;
     }

@@ -72,20 +72,11 @@ public enum Shortcut {
           VERIFIED_TABLE,
           FOR_ROUTINE)),
 
-  /** It starts while its read point is on its way. */
-  EARLY_READ(
+  /** A network thread takes it through each stage together with other sessions' reads. */
+  BATCH(
       Set.of(TABLES),
-      Set.of(TABLES),
-      Conditions.of(
-          RESULT_CACHE_OFF,
-          FORCED_ENGINE,
-          TEMPORARY_SCHEMA,
-          ADVISORY_LOCKS,
-          REPEATABLE,
-          READ_ONLY,
-          EARLIER_WORK,
-          NEWEST_ROWS,
-          VERIFIED_TABLE)),
+      Set.of(TABLES, CLOCK),
+      Conditions.of(RESULT_CACHE_OFF, FORCED_ENGINE, REPEATABLE, READ_ONLY, EARLIER_WORK)),
 
   /**
    * A write by key does without its read point. Only its writer can tell that the assumed snapshot

@@ -11,7 +11,7 @@ import turntable.sql.schema.Relation;
 import turntable.sql.schema.Trigger;
 
 /** What a template needs of each table, worked out once for all the statements on it. */
-final class TableArguments {
+public final class TableArguments {
   /** An estimate of what an argument keeps alive for each byte of its encoded form. */
   private static final int GROWTH = 4;
 
@@ -19,7 +19,7 @@ final class TableArguments {
    * All that binding takes from a table. The names of its keys are left out, as each table has its
    * own.
    */
-  record Structure(
+  public record Structure(
       List<Definition.TableColumn> columns,
       @Nullable List<Integer> primaryKey,
       List<Definition.Index> uniqueKeys,
@@ -29,7 +29,7 @@ final class TableArguments {
 
   /** Equal structures are mostly one instance, and so are quick to compare. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Argument(Relation table, Structure structure, int structureHash, byte[] encoded) {}
+  public record Argument(Relation table, Structure structure, int structureHash, byte[] encoded) {}
 
   private final Cache<Long, Argument> byId;
   private final Interner<Structure> structures = Interner.newWeakInterner();

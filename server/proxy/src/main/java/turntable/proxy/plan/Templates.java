@@ -81,6 +81,19 @@ final class Templates {
     }
   }
 
+  CachedPlan on(CachedPlan model, String text, List<Relation> slots, Names names) {
+    slots.forEach(table -> names.find(table.schema(), table.name()));
+    return model.on(
+        text,
+        on(slots, new Template(model, model.written().relations(), true)),
+        names,
+        table -> arguments.of(table).encoded());
+  }
+
+  Argument argumentOf(Relation table) {
+    return arguments.of(table);
+  }
+
   /** Takes note of a statement that was bound. */
   void learn(PlanCache.Key statement, CachedPlan plan, Names names) {
     Use use = plan.readsSystemView() || plan.firesTriggers() ? null : use(statement, names);

@@ -117,6 +117,42 @@ public final class Planned implements Prepared {
     this.described = carried.described();
   }
 
+  /**
+   * A plain query that a batch has parsed, like {@code model} but on these tables. It gets its plan
+   * when its session first runs it.
+   */
+  public Planned(
+      String text,
+      Recipe recipe,
+      List<@Nullable Object> literals,
+      CachedPlan model,
+      long[] tableIds,
+      List<Field> fields) {
+    this.text = text;
+    this.recipe = recipe;
+    this.literals = literals;
+    this.query = true;
+    this.tableIds = tableIds;
+    this.boundParameters = model.parameters();
+    this.fields = fields;
+    this.described = true;
+  }
+
+  /** Whether it is nothing but its text, with or without lifted literals. */
+  public boolean isAsWritten() {
+    return prepared == null
+        && written == null
+        && !invalid
+        && recipe.aliases().isEmpty()
+        && recipe.form() instanceof StatementText.Plain(String bound)
+        && (hasLiterals() || bound.equals(text));
+  }
+
+  /** Whether its client knows it by these very types and columns. */
+  public boolean hasTypes(List<SqlType> ofPlan, List<Field> result) {
+    return boundParameters.equals(ofPlan) && result.equals(fields);
+  }
+
   CarriedStatement carry() {
     return new CarriedStatement.Bound(
         text,
@@ -290,7 +326,7 @@ public final class Planned implements Prepared {
     return LongStream.of(tableIds).anyMatch(id -> id == tableId);
   }
 
-  boolean hasLiterals() {
+  public boolean hasLiterals() {
     return !literals.isEmpty();
   }
 

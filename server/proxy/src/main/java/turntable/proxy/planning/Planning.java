@@ -1,7 +1,6 @@
 package turntable.proxy.planning;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +17,6 @@ import turntable.metadata.Item;
 import turntable.metadata.Premises;
 import turntable.metadata.Rights;
 import turntable.net.EagerThreads;
-import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.retry.Attempt;
@@ -65,11 +63,6 @@ public final class Planning {
   /** A plan that is right for a read point. {@code point} is null if the statement needs none. */
   public record Confirmed(
       CachedPlan plan, Runner runner, @Nullable ReadPoint point, Entries entries) {}
-
-  public interface HeadStart {
-    /** May start the likely plan, and then returns what to ask for the read point. */
-    @Nullable Runner start(CachedPlan plan);
-  }
 
   /** A confirmation that also serves the messages that had arrived before it was asked for. */
   private record Reusable(Confirmed confirmed, long messages) {}
@@ -233,9 +226,14 @@ public final class Planning {
     return toKeep(query, declared, true);
   }
 
+  /** Whether it has no literal that {@link #toKeep} would have to look at. */
+  public static boolean isKeptAsItIs(Planned statement) {
+    return !statement.mayReadLiteralsAgain() || !STRING.matcher(statement.text()).find();
+  }
+
   private Planned toKeep(Planned statement, List<SqlType> declared, boolean names) {
     String text = statement.text();
-    if (!statement.mayReadLiteralsAgain() || !STRING.matcher(text).find()) {
+    if (isKeptAsItIs(statement)) {
       return statement;
     }
     EagerThreads.giveWay();
@@ -259,14 +257,9 @@ public final class Planning {
 
   /** Confirms a statement whose types the client is about to learn. */
   public void confirmAndFix(Planned statement) {
-    confirmAndFix(statement, _ -> null);
-  }
-
-  /** {@code meanwhile} is as for {@link #confirm}. */
-  public void confirmAndFix(Planned statement, HeadStart meanwhile) {
     long messages = session.client().received();
     // The place only decides which locks are taken now. Its run takes any others.
-    Confirmed confirmed = confirm(statement, transaction.placeOfNext(true), meanwhile);
+    Confirmed confirmed = confirm(statement, transaction.placeOfNext(true));
     CachedPlan plan = confirmed.plan();
     ReadPoint point = confirmed.point();
     // A write takes its locks as it runs, but a schema change that is ahead of it may change its
@@ -308,32 +301,24 @@ public final class Planning {
 
   /** Binds the statement again if need be, until a newly confirmed read point agrees with it. */
   public Confirmed confirm(Planned statement, Place place) {
-    return confirm(statement, place, _ -> null);
-  }
-
-  /** {@code meanwhile} is given the likely plan just before a read point is asked for. */
-  Confirmed confirm(Planned statement, Place place, HeadStart meanwhile) {
-    return confirm(statement, place, meanwhile, null);
+    return confirm(statement, place, null);
   }
 
   /** {@code taken} is a read point that was asked for after the statement arrived, or null. */
-  public Confirmed confirm(
-      Planned statement, Place place, HeadStart meanwhile, @Nullable ReadPoint taken) {
-    return new Confirming(statement, place, meanwhile, taken).toEnd();
+  public Confirmed confirm(Planned statement, Place place, @Nullable ReadPoint taken) {
+    return new Confirming(statement, place, taken).toEnd();
   }
 
   /** The attempts to confirm one statement. A read that has had to take locks starts again. */
   private final class Confirming {
     private final Planned statement;
     private final Place place;
-    private final HeadStart meanwhile;
     private @Nullable ReadPoint taken;
     private boolean agreed;
 
-    Confirming(Planned statement, Place place, HeadStart meanwhile, @Nullable ReadPoint taken) {
+    Confirming(Planned statement, Place place, @Nullable ReadPoint taken) {
       this.statement = statement;
       this.place = place;
-      this.meanwhile = meanwhile;
       this.taken = taken;
     }
 
@@ -343,7 +328,7 @@ public final class Planning {
 
     private Attempt<Confirmed> attempt() {
       agreed = false;
-      Confirmed confirmed = agree(statement, place, meanwhile, taken);
+      Confirmed confirmed = agree(statement, place, taken);
       agreed = true;
       taken = null;
       return locksToRead(confirmed, place)
@@ -375,8 +360,7 @@ public final class Planning {
             || (point != null && locks.mustQueue(plan, point)));
   }
 
-  private Confirmed agree(
-      Planned statement, Place place, HeadStart meanwhile, @Nullable ReadPoint taken) {
+  private Confirmed agree(Planned statement, Place place, @Nullable ReadPoint taken) {
     Reusable earlier = reusable;
     reusable = null;
     for (int attempt = 0; attempt < Reruns.MAX_ATTEMPTS; attempt++) {
@@ -391,16 +375,8 @@ public final class Planning {
       if (plan.selfContained() && !insistsOnEngine() && !runner.holdsLocks()) {
         return new Confirmed(plan, runner, null, transaction.entries());
       }
-      Runner asking = runner;
-      if (attempt == 0 && !(runner instanceof Transaction)) {
-        try {
-          asking = requireNonNullElse(meanwhile.start(plan), runner);
-        } catch (SqlException _) {
-          // It is reported if it still holds at the read point.
-        }
-      }
       ReadPoint point =
-          attempt == 0 && taken != null ? taken : asking.readPoint(plan.statement().tableIds());
+          attempt == 0 && taken != null ? taken : runner.readPoint(plan.statement().tableIds());
       Entries entries = transaction.view().entriesAt(point);
       // A right on a schema decides whether it is on the search path.
       if (plan.agreesWith(entries)

@@ -19,6 +19,7 @@ import turntable.net.Loop;
 import turntable.net.Priority;
 import turntable.net.Share;
 import turntable.net.TimeLimits;
+import turntable.proxy.batch.Reception;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -89,15 +90,13 @@ public final class Admission {
 
   /** Takes a place, or joins the queue for one. It must be awaited, and then left. */
   Ticket arrive(Share share) {
-    return lane().arrive(share);
+    Thread waiter = Thread.currentThread();
+    return lane().arrive(share, () -> LockSupport.unpark(waiter));
   }
 
-  /**
-   * Takes a place, which must be left, or returns null if the statement would have to queue. It
-   * never blocks.
-   */
-  public @Nullable Ticket tryEnter(Share share) {
-    return lane().tryEnter(share);
+  /** The same without a thread to wait. Unless it is admitted at once, {@code wake} runs later. */
+  Ticket arrive(Share share, Runnable wake) {
+    return lane().arrive(share, wake);
   }
 
   private Lane lane() {
@@ -133,10 +132,10 @@ public final class Admission {
   }
 
   /** One statement's turn. */
-  public static final class Ticket {
+  public static final class Ticket implements Reception.Place {
     private final Lane lane;
     private final Share share;
-    private final Thread thread = Thread.currentThread();
+    private final Runnable wake;
     private final BooleanSupplier awaitsProcessor = EagerThreads.shortWorkQueueWatch();
     private volatile State state = State.WAITING;
     private volatile BooleanSupplier givenUp = () -> false;
@@ -150,12 +149,14 @@ public final class Admission {
     private int renewals;
     private long admittedAt;
 
-    private Ticket(Lane lane, Share share) {
+    private Ticket(Lane lane, Share share, Runnable wake) {
+      this.wake = wake;
       this.lane = lane;
       this.share = share;
     }
 
-    boolean isAdmitted() {
+    @Override
+    public boolean isAdmitted() {
       return state == State.ADMITTED;
     }
 
@@ -168,11 +169,11 @@ public final class Admission {
       return isAdmitted();
     }
 
-    /** From any thread. */
+    @Override
     public void leave() {
       Ticket next = lane.passOn(this);
       if (next != null) {
-        LockSupport.unpark(next.thread);
+        next.wake.run();
       }
     }
   }
@@ -194,13 +195,8 @@ public final class Admission {
       this.crowding = crowding;
     }
 
-    synchronized @Nullable Ticket tryEnter(Share share) {
-      Ticket ticket = new Ticket(this, share);
-      return admitAtOnce(ticket) ? ticket : null;
-    }
-
-    Ticket arrive(Share share) {
-      Ticket ticket = new Ticket(this, share);
+    Ticket arrive(Share share, Runnable wake) {
+      Ticket ticket = new Ticket(this, share, wake);
       boolean startTicking = false;
       synchronized (this) {
         if (!admitAtOnce(ticket)) {
@@ -297,7 +293,7 @@ public final class Admission {
         LockSupport.parkNanos(TICK_NANOS);
         List<Ticket> decided = new ArrayList<>();
         more = decide(decided, tick % TICKS_PER_SEARCH == 0);
-        decided.forEach(ticket -> LockSupport.unpark(ticket.thread));
+        decided.forEach(ticket -> ticket.wake.run());
       }
     }
 

@@ -1,6 +1,7 @@
 package turntable.proxy.protocol;
 
-import java.time.Duration;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -10,6 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
+import turntable.proxy.batch.Batches;
+import turntable.proxy.batch.Desk;
 import turntable.proxy.command.Errors;
 import turntable.proxy.command.NamedStatements;
 import turntable.proxy.command.Statements;
@@ -38,6 +41,7 @@ final class Conversation {
   private final ExtendedQuery extended;
   private final WorkMemory memory;
   private final Tracing tracing;
+  private final Desk desk;
   private final RetryBudget budget;
   private final Triage.Request request;
   private final Effect effect = new Effect();
@@ -46,8 +50,6 @@ final class Conversation {
   private boolean skipping;
 
   private boolean idle = true;
-
-  private long answeredAt = System.nanoTime();
 
   /** A Parse or Bind stays in memory until its Execute. */
   private boolean finishedStatement;
@@ -58,7 +60,9 @@ final class Conversation {
       NamedStatements named,
       Admission admission,
       Triage triage,
-      Tally tally) {
+      Tally tally,
+      Batches batches) {
+    this.desk = new Desk(session, connection, named.statements(), named.portals(), batches);
     this.request = triage.new Request();
     this.named = named;
     this.tally = tally;
@@ -96,7 +100,6 @@ final class Conversation {
       memory.finish();
       request.end();
       inbox.leavePlace();
-      statements.endEarlyRead();
       tidyUp();
     }
   }
@@ -128,8 +131,7 @@ final class Conversation {
       boolean follows = !idle && finishedStatement && "QPBDE".indexOf(type) >= 0;
       if (idle) {
         budget.begin(message.arrivedAt());
-        session.clock().forgetCancel();
-        beginStatement();
+        beginRequest();
       } else if (follows) {
         goOnToNext(this::statementsQueued);
         beginStatement();
@@ -166,17 +168,29 @@ final class Conversation {
       }
       if (type == 'Q' || type == 'E') {
         tally.ran(System.nanoTime() - start);
+        desk.countMiss();
       }
       if (answeredWithReady) {
         request.end();
         inbox.leavePlace();
-        statements.endEarlyRead();
         session.ready(this::sayReady);
         forgetAnswered();
         tracing.answered();
-        answeredAt = System.nanoTime();
+        desk.noteAnsweredBySession();
       }
       idle = answeredWithReady;
+    }
+  }
+
+  private void beginRequest() {
+    Desk.Begun begun = desk.takeBegun();
+    if (begun == null) {
+      session.clock().forgetCancel();
+    }
+    beginStatement();
+    if (begun != null) {
+      inbox.takeOver(begun);
+      session.clock().forgetCancel();
     }
   }
 
@@ -264,16 +278,15 @@ final class Conversation {
     } else {
       memory.rest();
     }
-    boolean inBlock = session.transaction().inBlock();
-    boolean holdsLocks = session.transaction().mayHoldLocks();
-    EagerThreads.setCanWait(!inBlock && !holdsLocks);
-    if (idle && !inBlock && !holdsLocks) {
-      EagerThreads.beLateFrom(null);
-      connection.seat().rest();
+    if (idle && desk.mayLend()) {
+      noteWaiting();
+      desk.lend();
     }
-    connection.setBetweenTransactions(idle && !inBlock);
+    boolean inBlock = session.transaction().inBlock();
+    boolean rests = noteWaiting();
     long millis = idle ? session.settings().values().idleMillis(inBlock) : 0;
-    if (millis > 0 && !connection.await(Deadline.after(Duration.ofMillis(millis)))) {
+    if (millis > 0
+        && !connection.await(new Deadline(desk.answeredAt() + MILLISECONDS.toNanos(millis)))) {
       throw new ConnectionEnded(
           inBlock
               ? new SqlException(
@@ -284,10 +297,23 @@ final class Conversation {
                   "terminating connection due to idle-session timeout"));
     }
     long arrivedAt = inbox.peek().arrivedAt();
-    if (idle && !inBlock && !holdsLocks) {
-      connection.seat().returnAfter(arrivedAt - answeredAt);
+    if (rests) {
+      connection.seat().returnAfter(arrivedAt - desk.answeredAt());
     }
     return connection.take();
+  }
+
+  /** Returns whether the next message will begin a transaction. */
+  private boolean noteWaiting() {
+    boolean inBlock = session.transaction().inBlock();
+    boolean holdsNothing = !inBlock && !session.transaction().mayHoldLocks();
+    EagerThreads.setCanWait(holdsNothing);
+    if (idle && holdsNothing) {
+      EagerThreads.beLateFrom(null);
+      connection.seat().rest();
+    }
+    connection.setBetweenTransactions(idle && !inBlock);
+    return idle && holdsNothing;
   }
 
   private void handle(Message message) {

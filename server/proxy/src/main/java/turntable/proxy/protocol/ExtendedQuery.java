@@ -13,6 +13,7 @@ import turntable.proxy.cursor.Cursor;
 import turntable.proxy.cursor.Portal;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.execution.Call;
+import turntable.proxy.planning.BindMessage;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.planning.UnreadParameter;
@@ -25,7 +26,6 @@ import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.bind.DomainCast;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
@@ -186,7 +186,9 @@ final class ExtendedQuery {
       bind.readName();
       return bind.readName().equals(name)
           ? new Call(
-              readParameters(bind, name, statement.parameters()), readFormats(bind), Place.FOLLOWED)
+              readParameters(bind, name, statement.parameters()),
+              BindMessage.readFormats(bind),
+              Place.FOLLOWED)
           : null;
     } catch (SqlException _) {
       return null;
@@ -202,7 +204,7 @@ final class ExtendedQuery {
     statements.requireRunnable(statement);
     List<@Nullable Object> parameters =
         readParameters(message, statementName, statement.parameters());
-    List<Boolean> formats = readFormats(message);
+    List<Boolean> formats = BindMessage.readFormats(message);
     message.requireEnd();
     List<Field> fields = formats.size() > 1 ? statements.fields(statement) : null;
     if (fields != null && fields.size() != formats.size()) {
@@ -398,27 +400,10 @@ final class ExtendedQuery {
 
   List<@Nullable Object> readParameters(
       Message message, String statementName, List<SqlType> types) {
-    List<Boolean> formats = readFormats(message);
-    int count = message.readUnsignedShort();
-    if (formats.size() > 1 && formats.size() != count) {
-      throw Message.violation(
-          "bind message has " + formats.size() + " parameter formats but " + count + " parameters");
-    }
-    if (count != types.size()) {
-      throw Message.violation(
-          "bind message supplies "
-              + count
-              + " parameters, but prepared statement \""
-              + statementName
-              + "\" requires "
-              + types.size());
-    }
     Environment environment = new StatementContext(session);
-    List<@Nullable Object> values = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      byte[] bytes = message.readValue();
-      UnreadParameter sent =
-          bytes == null ? null : new UnreadParameter(bytes, Call.isBinary(formats, i));
+    List<@Nullable Object> values = new ArrayList<>(types.size());
+    for (UnreadParameter sent : BindMessage.readParameters(message, statementName, types.size())) {
+      int i = values.size();
       values.add(
           sent == null || types.get(i).kind() == TypeKind.ENUM
               ? sent
@@ -451,20 +436,6 @@ final class ExtendedQuery {
                   .type(Integer.toUnsignedLong(Types.oid(type))))
           .ifPresent(test);
     }
-  }
-
-  static List<Boolean> readFormats(Message message) {
-    int count = message.readUnsignedShort();
-    List<Boolean> formats = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      int code = message.readUnsignedShort();
-      if (code > 1) {
-        throw new SqlException(
-            SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
-      }
-      formats.add(code == 1);
-    }
-    return formats;
   }
 
   private SqlType typeOf(int oid) {

@@ -11,6 +11,7 @@ import turntable.proxy.command.NamedStatements;
 import turntable.proxy.command.Statements;
 import turntable.proxy.execution.Call;
 import turntable.proxy.piece.OnePiece;
+import turntable.proxy.planning.BindMessage;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.session.Session;
@@ -135,7 +136,7 @@ final class Foresight {
     }
     List<@Nullable Object> parameters =
         extended.readParameters(message, name, statement.parameters());
-    List<Boolean> formats = ExtendedQuery.readFormats(message);
+    List<Boolean> formats = BindMessage.readFormats(message);
     message.requireEnd();
     bound = statement;
     call = new Call(parameters, formats, Place.FOLLOWED);

@@ -7,11 +7,14 @@ import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.net.Share;
+import turntable.proxy.batch.Desk;
+import turntable.proxy.batch.Reception;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.session.Session;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Message;
+import turntable.sql.SqlException;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.parse.FirstWord;
 
@@ -22,7 +25,7 @@ final class Inbox {
   private final Admission admission;
 
   /** Held from the first message that asks for work until ReadyForQuery. */
-  private Admission.@Nullable Ticket ticket;
+  private Reception.@Nullable Place ticket;
 
   /** The wait for a place, if that was cancelled or too long. */
   private @Nullable Cancellation turnedAway;
@@ -77,8 +80,8 @@ final class Inbox {
     EagerThreads.setShare(share);
     requireNonNull(WorkMemory.current()).setShare(share);
     // Others may be waiting for a transaction's locks, so it never queues.
-    if (ticket != null || session.transaction().mayHoldLocks()) {
-      return true;
+    if (turnedAway != null || ticket != null || session.transaction().mayHoldLocks()) {
+      return turnedAway == null;
     }
     Admission.Ticket turn = admission.arrive(share);
     ticket = turn;
@@ -93,6 +96,18 @@ final class Inbox {
     return turnedAway == null;
   }
 
+  /** For a request that a batch had begun. It keeps its place, or its refusal, and any cancel. */
+  void takeOver(Desk.Begun begun) {
+    ticket = begun.place();
+    SqlException cancel = session.clock().missedCancel();
+    if (cancel != null || begun.refused()) {
+      turnedAway = new Cancellation();
+      if (cancel != null) {
+        turnedAway.cancel(cancel);
+      }
+    }
+  }
+
   /** Its writes will be refused, so none may run ahead of its turn. */
   boolean wasTurnedAway() {
     return turnedAway != null;
@@ -102,7 +117,7 @@ final class Inbox {
     if (ticket != null) {
       ticket.leave();
       ticket = null;
-      turnedAway = null;
     }
+    turnedAway = null;
   }
 }

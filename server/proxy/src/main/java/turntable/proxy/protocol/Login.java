@@ -17,6 +17,7 @@ import turntable.metadata.Item;
 import turntable.metadata.Numbers;
 import turntable.net.Deadline;
 import turntable.proxy.auth.Authenticator;
+import turntable.proxy.batch.Batches;
 import turntable.proxy.command.Errors;
 import turntable.proxy.command.NamedStatements;
 import turntable.proxy.dispatch.fleet.OpenWork;
@@ -48,6 +49,7 @@ public final class Login {
   private final Admission admission;
   private final Triage triage = new Triage();
   private final Tally tally;
+  private final Batches batches;
   private final Departures departures;
   private final Authenticator authenticator;
   private final Numbers sessionIds;
@@ -60,12 +62,17 @@ public final class Login {
     this.departures = departures;
     this.tally = tally;
     this.admission = new Admission(Admission.Limits.DEFAULT, services.catalog()::roundTripNanos);
+    this.batches = new Batches(services, admission::arrive, tally::ran);
     this.services = services;
     this.authenticator = new Authenticator(services.settings().secret());
     this.sessionIds = Numbers.sessionIds(services.catalog());
     this.loggingIn =
         new Semaphore(
             Math.max(services.settings().maxConnections(), ProxySettings.DEFAULT_MAX_CONNECTIONS));
+  }
+
+  public Batches.Counts batchCounts() {
+    return batches.counts();
   }
 
   public void serve(Connection connection) {
@@ -196,7 +203,7 @@ public final class Login {
       resident.connection().admit(() -> session.cancel("lost connection"));
       Conversation conversation =
           new Conversation(
-              session, resident.connection(), resident.named(), admission, triage, tally);
+              session, resident.connection(), resident.named(), admission, triage, tally, batches);
       opening.accept(conversation);
       ScopedValue.where(
               OpenWork.HOLDER, new OpenWork.Holder(session.databaseId(), session.processId()))

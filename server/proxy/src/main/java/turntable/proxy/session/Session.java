@@ -283,6 +283,20 @@ public final class Session implements AdvisoryLocks.Holder {
     }
   }
 
+  /**
+   * Undoes {@link #arrive}, for a statement that has had no effect and is about to arrive again.
+   */
+  public void takeBackArrival() {
+    if (!transaction.inBlock()) {
+      transaction.rollback();
+    }
+    state = transaction.inBlock() ? State.IN_TRANSACTION : State.IDLE;
+  }
+
+  public boolean listens() {
+    return !mailbox.channels().isEmpty();
+  }
+
   /** Until {@link #stopRunning}, cancel requests and the statement timeout go to this too. */
   public void startRunning(Cancellation cancellation) {
     running = cancellation;

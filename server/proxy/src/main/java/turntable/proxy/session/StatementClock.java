@@ -72,6 +72,11 @@ public final class StatementClock {
     }
   }
 
+  /** The cancel that has come since {@link #forgetCancel}, if any. */
+  public @Nullable SqlException missedCancel() {
+    return asked;
+  }
+
   /** For a cancel that has had its answer, or came while nothing was running. */
   public void forgetCancel() {
     asked = null;

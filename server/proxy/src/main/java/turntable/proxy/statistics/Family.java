@@ -46,12 +46,12 @@ final class Family {
   }
 
   /** Null if it needs a new line. */
-  @Nullable Line find(Statement statement) {
+  @Nullable Line find(List<Relation> slots) {
     List<Line> known = lines;
     if (earlier != null && !known.isEmpty()) {
       return known.getLast();
     }
-    long tables = tablesOf(statement);
+    long tables = tablesOf(slots);
     for (int i = 0; i < known.size(); i++) {
       if (known.get(i).tables == tables) {
         return known.get(i);
@@ -61,9 +61,9 @@ final class Family {
   }
 
   synchronized Line add(Statement statement) {
-    Line line = find(statement);
+    Line line = find(statement.bound().relations());
     if (line == null) {
-      line = new Line(tablesOf(statement), statement.masked().text());
+      line = new Line(tablesOf(statement.bound().relations()), statement.masked().text());
       if (lines.size() < MAX_LINES) {
         lines = Stream.concat(lines.stream(), Stream.of(line)).toList();
       } else {
@@ -84,9 +84,9 @@ final class Family {
   }
 
   /** By name, so that a table which is made anew keeps its line. */
-  private static long tablesOf(Statement statement) {
+  private static long tablesOf(List<Relation> slots) {
     long hash = 0;
-    for (Relation relation : statement.bound().relations()) {
+    for (Relation relation : slots) {
       hash = HashCommon.mix(hash + relation.schema().hashCode());
       hash = HashCommon.mix(hash + relation.name().hashCode());
     }

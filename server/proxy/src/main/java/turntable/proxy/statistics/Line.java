@@ -59,11 +59,15 @@ public final class Line {
       public void close() {
         if (!closed) {
           closed = true;
-          add(result.engine().ordinal(), nanos, result.count());
+          ran(result.engine(), nanos, result.count());
         }
         result.close();
       }
     };
+  }
+
+  public void ran(Engine engine, long nanos, long rows) {
+    add(engine.ordinal(), nanos, rows);
   }
 
   public void answeredFromCache(long rows) {

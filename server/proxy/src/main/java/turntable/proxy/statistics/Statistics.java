@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.RemovalCause;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Method;
@@ -15,6 +16,7 @@ import turntable.net.Transport;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Relation;
 
 /** This proxy's counts, and the way to those of the others. Safe for several threads. */
 public final class Statistics {
@@ -56,6 +58,16 @@ public final class Statistics {
 
   /** Where this role's runs of the statement are counted. */
   public Line lineOf(Statement statement, long role, long database) {
+    return lineOf(statement, statement.bound().relations(), () -> statement, role, database);
+  }
+
+  /** For one like {@code statement} on the tables of these slots, which {@code own} makes. */
+  public Line lineOf(
+      Statement statement,
+      List<Relation> slots,
+      Supplier<Statement> own,
+      long role,
+      long database) {
     Family family = (Family) statement.counts().get();
     // The cache must hear of some runs, or it would take a busy statement for an unused one.
     if (family == null
@@ -65,9 +77,9 @@ public final class Statistics {
       family = families.get(new Family.Key(role, database, shape), Family::new);
       statement.counts().set(family);
     }
-    Line line = family.find(statement);
+    Line line = family.find(slots);
     if (line == null) {
-      line = family.add(statement);
+      line = family.add(own.get());
       // Weighs it again.
       families.asMap().replace(family.key, family, family);
     }

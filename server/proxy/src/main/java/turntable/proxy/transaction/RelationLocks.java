@@ -126,6 +126,25 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     return keeps && mustQueue(plan, point);
   }
 
+  /**
+   * Takes ACCESS SHARE on plain tables that were read at this point, without a message or a wait.
+   * False if the read must queue, or run again.
+   */
+  public boolean keepForReadAt(long[] tableIds, ReadPoint point) {
+    for (long id : tableIds) {
+      transaction.modesTaken().note(id, LockMode.ACCESS_SHARE);
+      if (!transaction.hasTaken(id, LockMode.ACCESS_SHARE)) {
+        if (!transaction.work().lockHere(id, point)
+            || ExclusiveCommits.anyAfter(point.position(), id, cluster.mirror().current())) {
+          return false;
+        }
+        transaction.view().reads().noteLocked(id);
+      }
+    }
+    transaction.view().reads().noteReadAt(point, tableIds);
+    return transaction.view().readsAreIntact();
+  }
+
   private List<Long> withPartitions(Item item, CachedPlan plan, Entries entries) {
     return PartitionLocks.areOf(item)
         ? Stream.concat(

@@ -1,5 +1,7 @@
 package turntable.proxy.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,6 +40,14 @@ public final class RelationsRead {
               epochs.putIfAbsent(id, table.route().epoch());
             }
           });
+    }
+  }
+
+  /** The same for a point that has other statements' tables beside these. */
+  void noteReadAt(ReadPoint point, long[] tableIds) {
+    noteReadAt(point.position());
+    for (long id : tableIds) {
+      epochs.putIfAbsent(id, requireNonNull(point.tables().get(id)).route().epoch());
     }
   }
 

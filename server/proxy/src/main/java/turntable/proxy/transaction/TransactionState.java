@@ -224,6 +224,29 @@ public final class TransactionState {
         && advisoryOwnerId() == 0;
   }
 
+  /** Whether it holds no more than readers' locks, and each statement has its own snapshot. */
+  public boolean hasOnlyRead() {
+    return !failed()
+        && savepoints.isEmpty()
+        && sequences == null
+        && staged.isEmpty()
+        && outbox.isEmpty()
+        && loneRead == null
+        && advisoryOwnerId() == 0
+        && checks.equals(DeferredChecks.NONE)
+        && (work == null || work.isBlank())
+        && !(inBlock() && modes.repeatable());
+  }
+
+  /** Ends one that {@link #hasOnlyRead}, unless that could mean a wait. */
+  public boolean endAtOnce(boolean committed) {
+    if (work != null && !work.freeLocksIfOnlyHere()) {
+      return false;
+    }
+    end(committed);
+    return true;
+  }
+
   /** For any thread. An error outside all savepoints ends the work, and its snapshot with it. */
   public boolean hasWork() {
     return work != null;
@@ -385,7 +408,7 @@ public final class TransactionState {
     boolean alone = place.isAlone();
     boolean needsWork =
         modes.repeatable() ? writes || !alone : writes && (!alone || loneRead != null);
-    // Readers' locks make no difference to a read, which may then start early or be cached.
+    // Readers' locks make no difference to a read, which may then be cached.
     boolean asIfAlone = !writes && !modes.repeatable() && work != null && work.isBlank();
     return (mayHoldLocks() && !asIfAlone) || needsWork ? work() : cluster.dispatcher();
   }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.net.Seating;
+import turntable.net.Strand;
 import turntable.net.Trace;
 import turntable.sql.SqlException;
 import turntable.sql.memory.Charge;
@@ -52,6 +53,17 @@ public final class Connection {
 
   /** A client that takes longer to read its last answers is moved later. */
   private static final long DRAIN_MILLIS = 20;
+
+  /** Who may use the session's state, its messages and its replies. */
+  private enum Holder {
+    OWN_THREAD,
+    /** Whichever claims it first. */
+    NOBODY,
+    BORROWER
+  }
+
+  private final AtomicReference<Holder> holder = new AtomicReference<>(Holder.OWN_THREAD);
+  private volatile Runnable borrower = () -> {};
 
   private final Channel channel;
   private final Seating.Seat seat;
@@ -220,6 +232,55 @@ public final class Connection {
     authenticated = true;
   }
 
+  /**
+   * Waits while messages go to {@code next}, on the network thread. That then has the session to
+   * itself, until it calls {@link #lendOn} or {@link #giveBack}. This returns once the session's
+   * own thread has something to do, or the time has come.
+   */
+  public void lend(Runnable next, @Nullable Deadline until) {
+    server = Thread.currentThread();
+    borrower = next;
+    holder.set(Holder.NOBODY);
+    while (holder.get() != Holder.OWN_THREAD) {
+      if ((!inbox.isEmpty() || needsOwnThread() || (until != null && until.passed()))
+          && holder.compareAndSet(Holder.NOBODY, Holder.OWN_THREAD)) {
+        return;
+      }
+      if (until == null) {
+        LockSupport.park();
+      } else {
+        LockSupport.parkNanos(Math.max(until.remainingNanos(), Strand.TICK.toNanos()));
+      }
+    }
+  }
+
+  /** Whether there is anything to do that no borrower may, or a client that does not read. */
+  public boolean needsOwnThread() {
+    return end != null
+        || stoppedSending
+        || (betweenTransactions && (errand != null || news.get() != null))
+        || !channel.isWritable();
+  }
+
+  /** For a borrower that has nothing left to do. */
+  public void lendOn() {
+    holder.set(Holder.NOBODY);
+    if (!inbox.isEmpty() || needsOwnThread()) {
+      LockSupport.unpark(server);
+    }
+  }
+
+  /** For a borrower that leaves the queued messages to the session's own thread. */
+  public void giveBack() {
+    holder.set(Holder.OWN_THREAD);
+    LockSupport.unpark(server);
+  }
+
+  /** A copy to read, or null if the message is too long for a network thread. */
+  public static @Nullable Message copyOfShort(Message message) {
+    return cost(message) > SHORT_MESSAGE_BYTES ? null : new Message(message);
+  }
+
   /** Waits for the next message and leaves it queued. */
   public Message peek() {
     Message next;
@@ -238,7 +299,7 @@ public final class Connection {
   /** A copy of the next message, if it has arrived and is short. */
   public @Nullable Message preview() {
     Message next = inbox.peek();
-    return next == null || cost(next) > SHORT_MESSAGE_BYTES ? null : new Message(next);
+    return next == null ? null : copyOfShort(next);
   }
 
   /** The messages that have arrived and are not yet taken. They must be left unread. */
@@ -277,11 +338,22 @@ public final class Connection {
           channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> LockSupport.unpark(server))
               ::isDone);
     }
-    inbox.remove();
-    taken++;
     if (cost(next) > SHORT_MESSAGE_BYTES) {
       EagerThreads.giveWay();
     }
+    return removeNext();
+  }
+
+  /** For a borrower that has answered so many messages. */
+  public void drop(int count) {
+    for (int i = 0; i < count; i++) {
+      removeNext();
+    }
+  }
+
+  private Message removeNext() {
+    Message next = inbox.remove();
+    taken++;
     if (next.isCharged()) {
       inHand.add(next);
     }
@@ -374,7 +446,8 @@ public final class Connection {
   }
 
   private void send(ByteBuf bytes) {
-    if (!channel.isWritable()) {
+    // A borrower cannot wait. It answers one short request, and then gives the session back.
+    if (!channel.isWritable() && holder.get() != Holder.BORROWER) {
       awaitSocket(channel::isWritable);
     }
     var _ = channel.writeAndFlush(bytes, channel.voidPromise());
@@ -492,7 +565,9 @@ public final class Connection {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       Thread waiting = server;
-      if (waiting != null) {
+      if (!inbox.isEmpty() && holder.compareAndSet(Holder.NOBODY, Holder.BORROWER)) {
+        borrower.run();
+      } else if (waiting != null) {
         seat.wake(waiting);
       }
     }

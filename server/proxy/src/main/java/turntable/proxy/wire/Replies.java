@@ -3,9 +3,13 @@ package turntable.proxy.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.notify.Notification;
 import turntable.sql.SqlException;
@@ -142,10 +146,18 @@ public final class Replies {
   }
 
   public void rowDescription(List<Field> fields) {
+    describe(fields, (_, _) -> {});
+    flushIfFull();
+  }
+
+  /** {@code tables} is told where each column's table stands, and which column that is. */
+  private void describe(List<Field> fields, ObjIntConsumer<Integer> tables) {
     ByteBuf out = begin('T').writeShort(fields.size());
-    for (Field field : fields) {
+    for (int column = 0; column < fields.size(); column++) {
+      Field field = fields.get(column);
       SqlType type = field.type().isDomain() ? field.type().plain() : field.type();
       string(field.name());
+      tables.accept(out.writerIndex(), column);
       out.writeInt(field.tableOid())
           .writeShort(field.columnNumber())
           .writeInt(field.isAccessList() ? AccessLists.TYPE_OID : Types.oid(type))
@@ -153,7 +165,34 @@ public final class Replies {
           .writeInt(type.named() == null ? Math.max(-1, field.modifier()) : -1)
           .writeShort(field.binary() ? 1 : 0);
     }
-    end();
+    setLength();
+  }
+
+  /** The same columns of several tables, in one RowDescription that is written once. */
+  public static final class Description {
+    /** From a column's table to its format. */
+    private static final int FORMAT_AFTER = 16;
+
+    private final byte[] message;
+    private final int[] tableAt;
+
+    public Description(List<Field> fields) {
+      Replies scratch = new Replies(_ -> {});
+      tableAt = new int[fields.size()];
+      scratch.describe(fields, (at, column) -> tableAt[column] = at);
+      message = ByteBufUtil.getBytes(scratch.drain());
+    }
+  }
+
+  /** Both functions are given a column's place. */
+  public void rowDescription(Description columns, IntUnaryOperator tableOid, IntPredicate binary) {
+    int start = out().writerIndex();
+    ByteBuf out = out().writeBytes(columns.message);
+    for (int column = 0; column < columns.tableAt.length; column++) {
+      int at = start + columns.tableAt[column];
+      out.setInt(at, tableOid.applyAsInt(column))
+          .setShort(at + Description.FORMAT_AFTER, binary.test(column) ? 1 : 0);
+    }
   }
 
   /** Passes on whole messages that were encoded elsewhere. */

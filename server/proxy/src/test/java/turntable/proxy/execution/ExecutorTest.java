@@ -45,8 +45,7 @@ class ExecutorTest {
   private final LoneSession lone = new LoneSession(writer);
   private final Session session = lone.session;
   private final Planning planning = new Planning(session);
-  private final Executor executor =
-      new Executor(session.host(), planning, new EarlyReads(session.host()), new Cascade());
+  private final Executor executor = new Executor(session.host(), planning, new Cascade());
   private final Item child = lone.createTable("child");
 
   /** What a write to the parent sets off. */

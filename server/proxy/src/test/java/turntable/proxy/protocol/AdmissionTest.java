@@ -1,9 +1,9 @@
 package turntable.proxy.protocol;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -103,16 +103,16 @@ class AdmissionTest {
   }
 
   @Test
-  void tryingToEnterNeitherQueuesNorPassesTheQueue() {
+  void aTicketWithoutAThreadIsToldOnlyIfItHadToWait() {
     Admission admission = new Admission(new Limits(1, LONG, LONG));
-    Ticket first = requireNonNull(admission.tryEnter(NORMAL));
-    assertThat(admission.tryEnter(NORMAL)).isNull();
-    Ticket queued = admission.arrive(NORMAL);
+    List<String> told = new ArrayList<>();
+    Ticket first = admission.arrive(NORMAL, () -> told.add("first"));
+    Ticket second = admission.arrive(NORMAL, () -> told.add("second"));
+    assertThat(first.isAdmitted()).isTrue();
+    assertThat(second.isAdmitted()).isFalse();
     first.leave();
-    assertThat(queued.isAdmitted()).isTrue();
-    assertThat(admission.tryEnter(OTHER)).isNull();
-    queued.leave();
-    assertThat(admission.tryEnter(OTHER)).isNotNull();
+    assertThat(second.isAdmitted()).isTrue();
+    assertThat(told).containsExactly("second");
   }
 
   @Test

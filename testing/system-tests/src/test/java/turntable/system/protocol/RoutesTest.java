@@ -48,7 +48,7 @@ class RoutesTest {
       quoteCharacter = '"',
       textBlock =
           """
-          | SELECT n FROM t | engine read (shortcuts: cached result, early read, read in piece)
+          | SELECT n FROM t | engine read (shortcuts: cached result, batch, read in piece)
           | SELECT n, now() FROM t | engine read (shortcuts: read in piece)
           | SELECT 1 | engine read (shortcuts: no engine, cached result, read in piece)
           | SELECT twice(n) FROM t | proxy read
@@ -58,7 +58,7 @@ class RoutesTest {
           | UPDATE t SET n = twice(n) | calling write
           | SELECT n FROM t OFFSET 1 FOR UPDATE | locking read
           | UPDATE audited SET n = 1 WHERE id = 1 | write
-          SET turntable.result_cache = off | SELECT n FROM t | engine read (shortcuts: early read, read in piece)
+          SET turntable.result_cache = off | SELECT n FROM t | engine read (shortcuts: batch, read in piece)
           SET turntable.engine = 'b' | SELECT 1 | engine read (shortcuts: cached result)
           CREATE TEMP TABLE own (n int) | UPDATE t SET n = 1 WHERE id = 1 | write (shortcuts: early write)
           SELECT pg_advisory_lock(1) | UPDATE t SET n = 1 WHERE id = 1 | write

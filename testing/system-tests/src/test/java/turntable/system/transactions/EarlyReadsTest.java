@@ -27,7 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.protocol.Request.Heads;
-import turntable.engineapi.Reply;
+import turntable.engineapi.Call;
+import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Request;
 import turntable.system.EmbeddedCluster;
 import turntable.system.simulation.InVirtualTime;
@@ -45,7 +46,7 @@ class EarlyReadsTest {
   private final Map<String, Tap> taps = new ConcurrentHashMap<>();
   private final AtomicInteger earlyRequests = new AtomicInteger();
   private final AtomicInteger exactRequests = new AtomicInteger();
-  private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ReadBatch.Answers> replies = new LinkedBlockingQueue<>();
   private EmbeddedCluster cluster;
   private Connection connection;
   private Client reader;
@@ -59,9 +60,8 @@ class EarlyReadsTest {
     proxy().holdRequest(this::count);
     taps.values()
         .forEach(tap ->
-            tap.holdReply(reply ->
-                (reply instanceof Reply.Early || reply instanceof Reply.Again)
-                    && !replies.add((Reply) reply)));
+            tap.holdReply(
+                reply -> reply instanceof ReadBatch.Answers answers && !replies.add(answers)));
   }
 
   private Tap proxy() {
@@ -72,7 +72,11 @@ class EarlyReadsTest {
     if (message instanceof Request request
         && request.work() instanceof Request.Read read
         && read.purpose() == Request.Purpose.CLIENT) {
-      (read.call().isEarly() ? earlyRequests : exactRequests).incrementAndGet();
+      exactRequests.incrementAndGet();
+    }
+    if (message instanceof ReadBatch batch) {
+      boolean early = batch.reads().getFirst().slots().getFirst().version() == Call.Table.NEWEST;
+      (early ? earlyRequests : exactRequests).incrementAndGet();
     }
     return false;
   }
@@ -114,7 +118,9 @@ class EarlyReadsTest {
           CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
       readPoint.awaitSprung();
       boolean early =
-          earlyRequests.get() > 0 && replies.poll(30, TimeUnit.SECONDS) instanceof Reply.Early;
+          earlyRequests.get() > 0
+              && replies.poll(30, TimeUnit.SECONDS) instanceof ReadBatch.Answers answers
+              && answers.ready().getFirst().outcome() == ReadBatch.Outcome.ANSWERED;
       if (early) {
         other.must(changes);
       }

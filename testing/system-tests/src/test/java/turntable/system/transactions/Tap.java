@@ -18,7 +18,7 @@ import turntable.net.RpcException;
 import turntable.net.Transport;
 
 /** Stands between one node and the network, and can hold its requests back or lose its replies. */
-final class Tap implements Transport {
+public final class Tap implements Transport {
   /** The first request that matches waits at the tap until the trap is opened. */
   record Trap(
       Predicate<Object> matches, CompletableFuture<Void> sprung, CompletableFuture<Void> opened) {
@@ -43,7 +43,7 @@ final class Tap implements Transport {
   private final List<BiConsumer<Object, Object>> listeners = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Void> thawed = CompletableFuture.completedFuture(null);
 
-  Tap(Transport network) {
+  public Tap(Transport network) {
     this.network = network;
   }
 
@@ -52,7 +52,7 @@ final class Tap implements Transport {
   }
 
   /** Counts the requests that match from now on, and holds none back. */
-  AtomicInteger count(Predicate<Object> matches) {
+  public AtomicInteger count(Predicate<Object> matches) {
     AtomicInteger count = new AtomicInteger();
     holdRequest(message -> {
       if (matches.test(message)) {

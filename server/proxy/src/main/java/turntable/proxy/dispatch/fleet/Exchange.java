@@ -30,6 +30,10 @@ import turntable.sql.memory.Futures;
  */
 public final class Exchange {
   public static final long SLICE_NANOS = RetryBudget.SLICE_NANOS;
+
+  /** A node that has answered nothing for this long may be frozen, so a read asks another too. */
+  public static final long HEDGE_AFTER_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final Duration LONGEST_WORK = Duration.ofDays(7);
 
   /** A request that has stood in a queue for this long is looked at only every few slices. */
@@ -54,7 +58,7 @@ public final class Exchange {
   /** Work of this length also has turns to wait for, and helpers that its node does not time. */
   private static final long LONG_BY_NATURE_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
+  static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
 
   private final Links links;
   private final Member node;

@@ -351,7 +351,7 @@ public final class Nodes {
         });
   }
 
-  private CompletableFuture<?> probe(Member node, Deadline deadline) {
+  CompletableFuture<?> probe(Member node, Deadline deadline) {
     return transport.call(
         node.address(), EngineProtocol.PROBE, new EngineProtocol.Probe(0, 0, false), deadline);
   }

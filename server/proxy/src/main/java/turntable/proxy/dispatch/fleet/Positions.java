@@ -19,7 +19,7 @@ public final class Positions {
     this.catalog = catalog;
   }
 
-  void note(ReadPoint point) {
+  public void note(ReadPoint point) {
     Seen seen = last;
     // Writing less often keeps the field in every core's cache.
     if (seen.stale().remainingNanos() < TimeLimits.FRESH_POSITION.toNanos() * 99 / 100) {

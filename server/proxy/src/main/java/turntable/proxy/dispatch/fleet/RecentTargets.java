@@ -41,7 +41,7 @@ public final class RecentTargets {
   }
 
   /** Forgets those of the requested tables that the read point shows to have flipped. */
-  void forgetMoved(long[] requested, ReadPoint point) {
+  public void forgetMoved(long[] requested, ReadPoint point) {
     for (long id : requested) {
       Recent recent = slots.get(slotOf(Math.abs(id)));
       TableHead head = recent == null ? null : point.tables().get(recent.target().head().id());

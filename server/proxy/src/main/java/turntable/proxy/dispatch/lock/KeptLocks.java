@@ -68,6 +68,15 @@ final class KeptLocks {
     return !writers.isEmpty();
   }
 
+  /** Frees them all, unless any writer has heard of one or is about to. */
+  synchronized boolean freeIfOnlyHere() {
+    if (!writers.isEmpty() || kept.stream().anyMatch(lock -> lock.passed != null)) {
+      return false;
+    }
+    kept.clear();
+    return true;
+  }
+
   /** Returns the nodes that must be told. */
   synchronized Set<Member> free(int firstStep, int lastStep) {
     kept.removeIf(lock -> lock.step >= firstStep && lock.step <= lastStep);

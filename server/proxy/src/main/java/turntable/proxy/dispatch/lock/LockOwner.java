@@ -121,6 +121,11 @@ public final class LockOwner implements LockRequest.Sender {
     return kept.keep(relationId, epoch, nextStep(), among::mayKeep) && among.isKnown();
   }
 
+  /** Frees its locks if no node need be told, and says whether that was so. */
+  public boolean freeIfOnlyHere() {
+    return contacted.isEmpty() && (kept == null || kept.freeIfOnlyHere());
+  }
+
   /** The relations on which it has ACCESS SHARE without any writer knowing. */
   public Set<Long> keptOnlyHere() {
     return kept == null ? Set.of() : kept.onlyHere();

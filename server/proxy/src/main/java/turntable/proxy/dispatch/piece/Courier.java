@@ -22,7 +22,7 @@ import turntable.engineapi.Request;
 import turntable.net.Method;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.retry.RetryBudget;
-import turntable.proxy.dispatch.statement.EarlyOdds;
+import turntable.proxy.dispatch.statement.Odds;
 
 /** Serves all of a proxy's sessions. */
 public final class Courier {
@@ -31,7 +31,7 @@ public final class Courier {
   private final Links links;
 
   /** The shapes of piece that a writer has sent back, as when they scan a table. */
-  private final Cache<Long, EarlyOdds> unsuited =
+  private final Cache<Long, Odds> unsuited =
       Caffeine.newBuilder().maximumSize(MAX_UNSUITED).executor(Runnable::run).build();
 
   /** By request, where the answers go that its writer sends ahead of the commit. */
@@ -106,14 +106,14 @@ public final class Courier {
   }
 
   public boolean isWorthTrying(long shape) {
-    EarlyOdds odds = unsuited.getIfPresent(shape);
+    Odds odds = unsuited.getIfPresent(shape);
     return odds == null || odds.worthTrying();
   }
 
   public void noteSuited(long shape, boolean suited) {
-    EarlyOdds odds = unsuited.getIfPresent(shape);
+    Odds odds = unsuited.getIfPresent(shape);
     if (!suited) {
-      unsuited.get(shape, _ -> new EarlyOdds()).wasted();
+      unsuited.get(shape, _ -> new Odds()).wasted();
     } else if (odds != null) {
       odds.used();
     }

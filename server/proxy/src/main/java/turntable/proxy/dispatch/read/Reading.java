@@ -2,7 +2,6 @@ package turntable.proxy.dispatch.read;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
-import turntable.engineapi.Call;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
@@ -18,7 +16,6 @@ import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.net.Share;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
@@ -38,11 +35,8 @@ import turntable.sql.memory.Futures;
  * before the first rows.
  */
 public final class Reading {
-  /** A node that has answered nothing for this long may be frozen, so a second one is asked too. */
-  private static final long HEDGE_AFTER_NANOS = Duration.ofMillis(200).toNanos();
 
-  private record Attempt(
-      Exchange exchange, Engine engine, Shipment shipment, @Nullable EarlyRead early) {}
+  private record Attempt(Exchange exchange, Engine engine, Shipment shipment) {}
 
   private final Links links;
   private final Statement statement;
@@ -52,7 +46,6 @@ public final class Reading {
 
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
-  private @Nullable EarlyRead early;
   private SlowReads.@Nullable Place place;
   private boolean resend;
   private int firstChunkBytes;
@@ -74,29 +67,6 @@ public final class Reading {
       most = most == null || head.rows() > most.rows() ? head : most;
     }
     this.largest = most;
-  }
-
-  public Reading after(EarlyRead started) {
-    early = started;
-    return this;
-  }
-
-  /** Only a plan that the node has run before is started early. */
-  public @Nullable EarlyRead startEarly(Runner dispatcher) {
-    Engine engine = preferredEngine();
-    Shipment shipment =
-        engine == Engine.A
-            ? links.shipments().forA(statement)
-            : links.shipments().forB(statement, invocation.zone()).shipment();
-    Member node = largest == null ? null : links.nodes().reader(engine, largest.id(), List.of());
-    if (shipment == null
-        || node == null
-        || !shipment.isCachedOn(node)
-        || links.nodes().slowReads(node).hasSlowRuns(share(), shipment.hash())) {
-      return null;
-    }
-    Call call = scope.call(statement, shipment, invocation, node, false);
-    return new EarlyRead(links, dispatcher, statement, invocation, call, node);
   }
 
   /** The engine that should run it, blockers aside. */
@@ -159,7 +129,7 @@ public final class Reading {
       if (attempts.size() == 1
           && !budget.deadline().passed()
           && !budget.mayKillNodes()
-          && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {
+          && attempts.getFirst().exchange().silentNanos() >= Exchange.HEDGE_AFTER_NANOS) {
         links.nodes().noteLagging(attempts.getFirst().exchange().node());
         startAttempt(owner);
       }
@@ -171,15 +141,6 @@ public final class Reading {
       reply = ended.exchange().telling(invocation.draws()::note).take(budget);
     } catch (RpcException _) {
       reply = new Reply.Again(Reply.Why.UNAVAILABLE);
-    }
-    if (ended.early() != null) {
-      // An error may be that of other versions, so only an exact run's is believed.
-      Reply.Rows exact = ended.early().rowsAt(scope, reply);
-      if (exact == null) {
-        resend |= reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.NOT_CACHED;
-        return null;
-      }
-      reply = exact;
     }
     if (reply instanceof Reply.Again(Reply.Why why)) {
       resend |= why == Reply.Why.NOT_CACHED;
@@ -216,30 +177,24 @@ public final class Reading {
     if (shipment == null) {
       return false;
     }
-    Exchange started = early == null ? null : early.take(engine, shipment);
     List<Member> avoided =
         attempts.isEmpty() ? List.of() : List.of(attempts.getFirst().exchange().node());
     Member node =
-        started != null
-            ? started.node()
-            : links
-                .nodes()
-                .reader(engine, largest != null ? largest.id() : shipment.hash().low(), avoided);
+        links
+            .nodes()
+            .reader(engine, largest != null ? largest.id() : shipment.hash().low(), avoided);
     if (node == null || (engine == Engine.B && !invocation.guard().admitsB(scope.point()))) {
       return false;
     }
     if (place == null) {
       place = links.nodes().slowReads(node).arrive(share(), shipment.hash());
-      if (started == null && place.mustWait()) {
+      if (place.mustWait()) {
         place.await(invocation.cancellation(), RetryBudget.current().deadline());
         // Another node may be the one to ask by now.
         return startOn(engine, owner);
       }
     }
-    attempts.add(
-        started != null
-            ? new Attempt(started, engine, shipment, early)
-            : new Attempt(send(shipment, node, owner), engine, shipment, null));
+    attempts.add(new Attempt(send(shipment, node, owner), engine, shipment));
     if (attempts.size() == 1) {
       EagerThreads.awaitBriefly(attempts.getFirst().exchange().reply());
     }

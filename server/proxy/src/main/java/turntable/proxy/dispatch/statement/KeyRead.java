@@ -31,14 +31,12 @@ public final class KeyRead {
           Set.of(TypeKind.UUID));
 
   /** Stands for any other statement. */
-  private static final KeyRead NONE = new KeyRead(0, new int[0], new TypeCodec[0]);
+  private static final KeyRead NONE = new KeyRead(new int[0], new TypeCodec[0]);
 
-  private final long tableId;
   private final int[] parameters;
   private final TypeCodec[] codecs;
 
-  private KeyRead(long tableId, int[] parameters, TypeCodec[] codecs) {
-    this.tableId = tableId;
+  private KeyRead(int[] parameters, TypeCodec[] codecs) {
     this.parameters = parameters;
     this.codecs = codecs;
   }
@@ -86,7 +84,7 @@ public final class KeyRead {
         codecs[place] = Types.codec(column.type());
       }
     }
-    return new KeyRead(relation.id(), parameters, codecs);
+    return new KeyRead(parameters, codecs);
   }
 
   private static boolean areAlike(SqlType one, SqlType other) {
@@ -96,10 +94,14 @@ public final class KeyRead {
             .anyMatch(kinds -> kinds.contains(one.kind()) && kinds.contains(other.kind()));
   }
 
+  public boolean namesOneRow() {
+    return parameters.length > 0;
+  }
+
   /**
    * What to {@link ReadPoint#aboutKey ask a read point} about the row, or zero if it names none.
    */
-  public long question(List<@Nullable Object> arguments) {
+  public long question(long tableId, List<@Nullable Object> arguments) {
     List<Object> key = new ArrayList<>(parameters.length);
     for (int parameter : parameters) {
       Object value = arguments.get(parameter);

@@ -45,7 +45,7 @@ public final class Statement {
   private final boolean namesSequence;
   private final Map<ZoneId, Object> notes;
   private final AtomicReference<@Nullable Object> counts;
-  private final EarlyOdds earlyOdds = new EarlyOdds();
+  private final Odds earlyOdds = new Odds();
   private volatile @Nullable Boolean keyed;
   private volatile @Nullable KeyRead keyRead;
   private volatile @Nullable Boolean keyedInTransaction;
@@ -272,7 +272,7 @@ public final class Statement {
     return partitions;
   }
 
-  public EarlyOdds earlyOdds() {
+  public Odds earlyOdds() {
     return earlyOdds;
   }
 

@@ -1,0 +1,58 @@
+package turntable.proxy.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import turntable.net.Strand;
+import turntable.proxy.dispatch.read.BatchLinks;
+import turntable.proxy.session.Services;
+
+/** What all the batches of one proxy share. Safe for several threads. */
+public final class Batches {
+  /** Statements since the proxy started. */
+  public record Counts(long served, Map<Miss, Long> missed) {}
+
+  final Services services;
+  final BatchLinks links;
+  final Decisions decisions;
+  final Reception reception;
+
+  private final LongConsumer timings;
+  private final Map<Strand, Round> rounds = new ConcurrentHashMap<>();
+  private final LongAdder served = new LongAdder();
+  private final Map<Miss, LongAdder> missed = new EnumMap<>(Miss.class);
+
+  /** {@code timings} is told the nanoseconds of each statement. */
+  public Batches(Services services, Reception reception, LongConsumer timings) {
+    this.services = services;
+    this.links = services.dispatcher().batches();
+    this.decisions = new Decisions(services, links, Runtime.getRuntime().maxMemory() / 16);
+    this.reception = reception;
+    this.timings = timings;
+    Stream.of(Miss.values()).forEach(reason -> missed.put(reason, new LongAdder()));
+  }
+
+  Round roundOn(Strand strand) {
+    return rounds.computeIfAbsent(strand, own -> new Round(this, own));
+  }
+
+  void countServed(long nanos) {
+    served.increment();
+    timings.accept(nanos);
+  }
+
+  void count(Miss reason) {
+    requireNonNull(missed.get(reason)).increment();
+  }
+
+  public Counts counts() {
+    Map<Miss, Long> sums = new EnumMap<>(Miss.class);
+    missed.forEach((reason, count) -> sums.put(reason, count.sum()));
+    return new Counts(served.sum(), sums);
+  }
+}

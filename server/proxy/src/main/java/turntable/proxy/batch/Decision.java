@@ -1,0 +1,128 @@
+package turntable.proxy.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.Rights;
+import turntable.proxy.dispatch.statement.Odds;
+import turntable.proxy.dispatch.statement.Shipment;
+import turntable.proxy.dispatch.statement.Statement;
+import turntable.proxy.drift.DriftGuard;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.PlanCache;
+import turntable.proxy.planning.Planned;
+import turntable.proxy.planning.Planning;
+import turntable.proxy.wire.Replies;
+import turntable.sql.SqlException;
+import turntable.sql.parse.TextForm;
+import turntable.sql.plan.BoundStatement;
+
+/**
+ * How the general path has run a query: its plan, and its leave from the drift checks. It holds for
+ * one form of text, role and scope, under the definitions that its plan agrees with.
+ */
+final class Decision {
+  /** On its engine, a read that usually takes longer goes behind those that do not. */
+  private static final int LIGHT_MICROS = 120;
+
+  /** What depends on the session's time zone. {@code forB} is null if B cannot run it. */
+  record InZone(DriftGuard.Clearance clearance, Shipment forA, @Nullable Shipment forB) {}
+
+  final TextForm form;
+  final CachedPlan model;
+  final PlanCache.Key key;
+  final boolean lifted;
+
+  /** Whether a Parse can keep it without looking at its literals. */
+  final boolean keptAsItIs;
+
+  final boolean namesOnlyPlainTables;
+  final Replies.Description description;
+  final Map<ZoneId, InZone> zones = new ConcurrentHashMap<>(1);
+
+  /** Of an answer within the limits of a batch. */
+  final Odds odds = new Odds(4_096);
+
+  /** By slot, the place of its table among the text's names. Null if the tables are fixed. */
+  private final int @Nullable [] nameOfSlot;
+
+  private final KnownTable[] ownTables;
+
+  /** Stands for the entries under which it last held. */
+  private volatile @Nullable Object heldUnder;
+
+  private int usualMicros;
+
+  /** {@code named} has the tables of the text's names, if the plan serves all similar ones. */
+  Decision(
+      TextForm form,
+      Planned statement,
+      PlanCache.Key key,
+      KnownTable[] ownTables,
+      @Nullable List<KnownTable> named) {
+    this.form = form;
+    this.model = requireNonNull(statement.plan());
+    this.key = key;
+    this.lifted = statement.hasLiterals();
+    this.keptAsItIs = Planning.isKeptAsItIs(statement);
+    this.namesOnlyPlainTables = model.namesOnlyPlainTables();
+    this.description = new Replies.Description(model.fields());
+    this.ownTables = ownTables;
+    this.nameOfSlot =
+        named == null ? null : Stream.of(ownTables).mapToInt(named::indexOf).toArray();
+  }
+
+  Statement statement() {
+    return model.statement();
+  }
+
+  boolean isTemplate() {
+    return nameOfSlot != null;
+  }
+
+  /** A template's rights are checked with each table's name. */
+  boolean holdsUnder(Entries entries, long roleId) {
+    if (!entries.stamp().equals(heldUnder)) {
+      if (!model.agreesWith(entries)
+          || (!isTemplate() && !mayUse(model.bound().uses(), entries, roleId))) {
+        return false;
+      }
+      heldUnder = entries.stamp();
+    }
+    return true;
+  }
+
+  static boolean mayUse(List<BoundStatement.Use> uses, Entries entries, long roleId) {
+    try {
+      new Rights(entries, roleId).requireAll(uses);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  KnownTable[] slotsFor(List<KnownTable> named) {
+    int[] places = nameOfSlot;
+    if (places == null) {
+      return ownTables;
+    }
+    KnownTable[] slots = new KnownTable[places.length];
+    Arrays.setAll(slots, slot -> named.get(places[slot]));
+    return slots;
+  }
+
+  void noteTook(int micros) {
+    usualMicros += (micros - usualMicros) / 8;
+  }
+
+  boolean isHeavy() {
+    return usualMicros > LIGHT_MICROS;
+  }
+}

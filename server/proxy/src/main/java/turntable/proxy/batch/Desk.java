@@ -1,0 +1,443 @@
+package turntable.proxy.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.ReadBatch;
+import turntable.engineapi.Terms;
+import turntable.metadata.Entries;
+import turntable.net.Deadline;
+import turntable.proxy.cursor.Cursor;
+import turntable.proxy.cursor.Portal;
+import turntable.proxy.cursor.Portals;
+import turntable.proxy.dispatch.retry.RerunException;
+import turntable.proxy.execution.Answer;
+import turntable.proxy.plan.Shortcut;
+import turntable.proxy.planning.BindMessage;
+import turntable.proxy.planning.Planned;
+import turntable.proxy.planning.PreparedStatements;
+import turntable.proxy.session.Session;
+import turntable.proxy.settings.Values;
+import turntable.proxy.transaction.TransactionState;
+import turntable.proxy.wire.Connection;
+import turntable.proxy.wire.ConnectionEnded;
+import turntable.proxy.wire.Replies;
+import turntable.sql.SqlException;
+import turntable.sql.parse.FirstWord;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalStyle;
+import turntable.sql.type.SqlType;
+
+/**
+ * Where an idle session leaves itself to its network thread. The public methods are for the
+ * session's own thread, and the others for the round that has borrowed it.
+ */
+public final class Desk implements ClientRequest.Meanings {
+  private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+
+  /** The usual spellings. Any other goes to the session's thread. */
+  private static final Map<String, Statement.TransactionControl> CONTROLS =
+      Stream.of("BEGIN", "START TRANSACTION", "COMMIT", "END", "ROLLBACK")
+          .flatMap(word -> Stream.of(word, word.toLowerCase(Locale.ROOT)))
+          .flatMap(word -> Stream.of(word, word + ";"))
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  text -> text,
+                  text -> (Statement.TransactionControl) Parser.parseStatement(text)));
+
+  private static final int LONGEST_CONTROL = 20;
+
+  /** A request that a batch gave back after it had begun. {@code place} has been admitted. */
+  public record Begun(Reception.@Nullable Place place, boolean refused) {}
+
+  private record Lesson(String text, List<SqlType> declared) {}
+
+  private record WithoutClock(ZoneId timeZone, IntervalStyle intervalStyle) implements Environment {
+    @Override
+    public long transactionTime() {
+      throw new MissedException(Miss.KIND);
+    }
+
+    @Override
+    public long statementTime() {
+      return transactionTime();
+    }
+  }
+
+  final Session session;
+  final Batches batches;
+  private final TransactionState transaction;
+  private final Connection connection;
+  private final PreparedStatements statements;
+  private final Portals portals;
+
+  /** Those under which it was lent. The end of a transaction may bring others back. */
+  private Values settings;
+
+  private Decisions.@Nullable Audience audience;
+
+  /** Stands for the entries under which the audience was found. */
+  private @Nullable Object audienceUnder;
+
+  /** Those of the request that is being read, which a session must not keep alive. */
+  private @Nullable Entries entries;
+
+  private long answeredAt = System.nanoTime();
+  private Miss miss = Miss.SESSION;
+  private @Nullable Lesson lesson;
+  private @Nullable Begun begun;
+
+  /** The last statement, if its unnamed portal would still be open. */
+  private ClientRequest.@Nullable Part lastBound;
+
+  public Desk(
+      Session session,
+      Connection connection,
+      PreparedStatements statements,
+      Portals portals,
+      Batches batches) {
+    this.session = session;
+    this.transaction = session.transaction();
+    this.connection = connection;
+    this.statements = statements;
+    this.portals = portals;
+    this.batches = batches;
+    this.settings = session.settings().values();
+  }
+
+  public boolean mayLend() {
+    return !connection.hasNext() && allowsBatches();
+  }
+
+  /** A read that is forced to engine A must be noted as a need of it. */
+  private boolean allowsBatches() {
+    Values now = session.settings().values();
+    return transaction.hasOnlyRead()
+        && batches.services.catalog().version() >= ReadBatch.SINCE
+        && Shortcut.BATCH.allows(session.host().state().conditions())
+        && now.forcedEngine() != Engine.A
+        && now.terms().batchRows() != Terms.ALWAYS_BATCH
+        && now.traceOneIn() == 0
+        && portals.areAllFinished()
+        && !session.listens();
+  }
+
+  /** Returns once the session's thread is needed, or one of its idle time-outs may have passed. */
+  public void lend() {
+    settings = session.settings().values();
+    audienceUnder = null;
+    Round round = batches.roundOn(connection.seat().strand());
+    long first = settings.idleMillis(false);
+    long second = settings.idleMillis(true);
+    long millis = first == 0 || second == 0 ? Math.max(first, second) : Math.min(first, second);
+    connection.lend(
+        () -> round.welcome(this), millis == 0 ? null : Deadline.after(Duration.ofMillis(millis)));
+    reopenPortal();
+  }
+
+  /** The client may still describe it, or ask it for more rows. */
+  private void reopenPortal() {
+    ClientRequest.Part part = lastBound;
+    lastBound = null;
+    if (part != null && part.statement != null) {
+      Portal portal =
+          new Portal(
+              part.statement, part.text, part.arguments, part.binary, session.newCancellation());
+      Answer none =
+          new Answer(
+              part.statement instanceof Planned query ? query.fields() : null,
+              () -> null,
+              Desk::tagOf);
+      var _ =
+          portal.start(() -> new Cursor(none, Cursor.Scrolling.NEVER, false, session)).forward(1);
+      portals.put("", portal);
+    }
+  }
+
+  private static String tagOf(long rows) {
+    return "SELECT " + rows;
+  }
+
+  /** When the client last heard that it may send more, by the nanosecond clock. */
+  public long answeredAt() {
+    return answeredAt;
+  }
+
+  public @Nullable Begun takeBegun() {
+    Begun taken = begun;
+    begun = null;
+    return taken;
+  }
+
+  /** For each statement that the session's thread runs. */
+  public void countMiss() {
+    batches.count(miss);
+  }
+
+  /** For each ReadyForQuery of the session's thread. A query that a batch lacked is now learned. */
+  public void noteAnsweredBySession() {
+    answeredAt = System.nanoTime();
+    miss = Miss.SESSION;
+    Lesson due = lesson;
+    lesson = null;
+    if (due != null && allowsBatches()) {
+      try {
+        batches.decisions.learn(due.text(), due.declared(), session);
+      } catch (SqlException | RerunException _) {
+        // Its next run will try again.
+      }
+    }
+  }
+
+  /** Answers what needs no engine, and returns the read that follows, if there is one. */
+  @Nullable BatchedRead read() {
+    try {
+      while (connection.hasNext() && !connection.needsOwnThread()) {
+        ClientRequest request = nextRequest();
+        if (request.last().choice != null) {
+          BatchedRead read =
+              new BatchedRead(this, request, requireNonNull(audience), requireNonNull(entries));
+          lesson = null;
+          return read;
+        }
+        control(request);
+      }
+      connection.lendOn();
+    } catch (RuntimeException failure) {
+      giveBack(reasonFor(failure), null, null);
+    } finally {
+      entries = null;
+    }
+    return null;
+  }
+
+  static Miss reasonFor(RuntimeException failure) {
+    if (failure instanceof MissedException missed) {
+      return missed.reason;
+    }
+    if (!(failure instanceof SqlException || failure instanceof ConnectionEnded)) {
+      LOG.warn("A statement could not run in a batch", failure);
+    }
+    return Miss.TROUBLE;
+  }
+
+  private ClientRequest nextRequest() {
+    if (!session.settings().values().equals(settings)) {
+      throw new MissedException(Miss.SESSION);
+    }
+    entries = transaction.view().soundEntries();
+    ClientRequest request = new ClientRequest(connection, statements, this);
+    boolean begins = request.parts.getFirst().control instanceof Statement.Begin;
+    boolean ends = request.last().control != null && !begins;
+    // Out of place, each of these gives a warning.
+    if (transaction.inBlock() ? begins : ends) {
+      throw new MissedException(Miss.MESSAGES);
+    }
+    if (begins && !settings.defaultIsolation().equals("read committed")) {
+      throw new MissedException(Miss.SESSION);
+    }
+    if (!transaction.inBlock() && !connection.seat().staysAfter(request.arrivedAt - answeredAt)) {
+      throw new MissedException(Miss.SEAT);
+    }
+    return request;
+  }
+
+  @Override
+  public Statement.@Nullable TransactionControl controlIn(String text) {
+    return text.length() > LONGEST_CONTROL ? null : CONTROLS.get(text);
+  }
+
+  @Override
+  public Choice choose(String text, List<SqlType> declared) {
+    Entries known = requireNonNull(entries);
+    if (audience == null || !known.stamp().equals(audienceUnder)) {
+      audience = batches.decisions.audienceOf(session);
+      // The session may have worked its scope out under newer ones.
+      if (!known.equals(transaction.entries())) {
+        throw new MissedException(Miss.DEFINITIONS);
+      }
+      audienceUnder = known.stamp();
+    }
+    Choice choice = batches.decisions.find(text, declared, audience, known);
+    boolean mayRead = choice != null || FirstWord.startsQuery(text);
+    lesson = mayRead ? new Lesson(text, declared) : null;
+    if (choice == null) {
+      throw new MissedException(mayRead && !batches.decisions.isUnfit(text) ? Miss.NEW : Miss.KIND);
+    }
+    return choice;
+  }
+
+  @Override
+  public Environment environment() {
+    return new WithoutClock(settings.zone(), settings.intervalStyle());
+  }
+
+  Values settings() {
+    return settings;
+  }
+
+  private void control(ClientRequest request) {
+    Statement.TransactionControl command = requireNonNull(request.last().control);
+    if (command instanceof Statement.Begin) {
+      arrive(request);
+      keepStatements(request);
+      transaction.openBlock();
+    } else {
+      keepStatements(request);
+      if (!transaction.endAtOnce(command instanceof Statement.Commit)) {
+        forgetStatements(request);
+        throw new MissedException(Miss.SESSION);
+      }
+      arrive(request);
+      transaction.rollback();
+    }
+    reply(request, new byte[0], 0, 0);
+  }
+
+  /** Shows the request as running. {@link #giveBack} undoes that. */
+  void arrive(ClientRequest request) {
+    session.clock().forgetCancel();
+    session.arrive(request.last().text);
+  }
+
+  /** Throws, with no lasting effect, unless the read's rows may leave. */
+  void finish(ClientRequest request, long[] tableIds, ReadPoint point, int rows) {
+    boolean begins = request.parts.size() > 1;
+    boolean inBlock = begins || transaction.inBlock();
+    int limit = request.last().limit;
+    if (limit > 0 && (rows > limit || (rows == limit && inBlock))) {
+      throw new MissedException(Miss.SIZE);
+    }
+    if (inBlock && !transaction.locks().keepForReadAt(tableIds, point)) {
+      throw new MissedException(Miss.DEFINITIONS);
+    }
+    keepStatements(request);
+    if (begins) {
+      transaction.openBlock();
+    }
+    if (inBlock) {
+      transaction.countStatement();
+      transaction.modes().noteQueried();
+    } else {
+      transaction.rollback();
+    }
+  }
+
+  private void keepStatements(ClientRequest request) {
+    request.closed.forEach(statements::close);
+    try {
+      for (ClientRequest.Part part : request.parts) {
+        if (part.parsedAs != null) {
+          statements.put(part.parsedAs, requireNonNull(part.statement));
+        }
+      }
+    } catch (SqlException refused) {
+      forgetStatements(request);
+      throw refused;
+    }
+  }
+
+  private void forgetStatements(ClientRequest request) {
+    for (ClientRequest.Part part : request.parts) {
+      if (part.parsedAs != null) {
+        statements.close(part.parsedAs);
+      }
+    }
+  }
+
+  /** Takes the request's messages, and answers them all. */
+  void reply(ClientRequest request, byte[] dataRows, int rows, long nanos) {
+    connection.drop(request.messages);
+    if (request.isSimple) {
+      statements.close("");
+    }
+    portals.close("");
+    lastBound = transaction.inBlock() ? request.last() : null;
+    Replies replies = connection.replies();
+    request.closed.forEach(_ -> replies.closeComplete());
+    for (ClientRequest.Part part : request.parts) {
+      if (part.parsedAs != null) {
+        replies.parseComplete();
+      }
+      if (part.isBound) {
+        replies.bindComplete();
+      }
+      if (part.control != null) {
+        replyTo(part.control, part.isDescribed, replies);
+      } else {
+        replyWith(part, dataRows, rows, replies);
+      }
+      batches.countServed(part.control != null ? 0 : nanos);
+    }
+    session.ready(() -> {
+      session.settings().report(replies::parameterStatus);
+      replies.readyForQuery(transaction.status());
+    });
+    connection.setBetweenTransactions(!transaction.inBlock());
+    answeredAt = System.nanoTime();
+  }
+
+  private static void replyTo(
+      Statement.TransactionControl command, boolean described, Replies replies) {
+    if (described) {
+      replies.noData();
+    }
+    replies.commandComplete(
+        command instanceof Statement.Begin begin
+            ? begin.tag()
+            : command instanceof Statement.Commit ? "COMMIT" : "ROLLBACK");
+  }
+
+  private static void replyWith(
+      ClientRequest.Part query, byte[] dataRows, int rows, Replies replies) {
+    Choice choice = requireNonNull(query.choice);
+    if (query.isDescribed) {
+      replies.rowDescription(
+          choice.decision().description,
+          choice::tableOidOf,
+          column -> BindMessage.isBinary(query.binary, column));
+    }
+    replies.encoded(dataRows);
+    if (query.limit > 0 && rows == query.limit) {
+      replies.portalSuspended();
+    } else {
+      replies.commandComplete(tagOf(rows));
+    }
+  }
+
+  /** After a reply. Returns whether another request waits, for which it keeps the session. */
+  boolean hasMore() {
+    if (connection.hasNext()) {
+      return true;
+    }
+    connection.lendOn();
+    return false;
+  }
+
+  /** {@code unlearned} is a query whose decision the general path should renew. */
+  void giveBack(Miss reason, @Nullable Begun state, ClientRequest.@Nullable Part unlearned) {
+    if (unlearned != null && unlearned.choice != null) {
+      Decision decision = unlearned.choice.decision();
+      lesson = new Lesson(unlearned.text, decision.lifted ? List.of() : decision.key.declared());
+    } else if (reason != Miss.NEW && reason != Miss.KIND && reason != Miss.DRIFT) {
+      lesson = null;
+    }
+    miss = reason;
+    begun = state;
+    session.takeBackArrival();
+    connection.giveBack();
+  }
+}
