@@ -22,5 +22,5 @@ Its best rate was not measured.
 The writer decides only *where* a call stops. For a `RAISE` it sends the variables back, and the proxy's interpreter words the error, which is safe since nothing was committed.
 Whatever has no step gives up, so a loop or a handler on a rare path does not slow the usual one. A call is unfolded afresh each time, from the meanings that the interpreter caches, so there is no second cache to go stale.
 
-The price is a second account of what a function returns. The comparison with PostgreSQL in `PieceAnswersTest` passed at once, yet a separate check then found five wrong results,
+Calls over two writers [came later](guest-links.md#computing-each-step-once). The price is a second account of what a function returns. The comparison with PostgreSQL in `PieceAnswersTest` passed at once, yet a separate check then found five wrong results,
 such as `(,)` for the NULL of an SQL function whose last statement finds no row.

@@ -32,19 +32,35 @@ public final class Partnership {
    */
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
+  /** The cluster version from which a partner knows of lines. */
+  public static final int LINES_SINCE = 7;
+
   /**
    * With {@code draws}, the batch has settled, and the partner draws the values that it guessed.
    * {@code drawn} says that either writer draws now, or has drawn. The batch may use the locks that
    * its {@code lenders} have waited for.
+   *
+   * @param line the same for batches that do not wait for each other's outcomes, or 0
+   * @param follows the last batch of that line whose commits have been sent
    */
   public record Turn(
-      long batch, List<Entry> pieces, boolean draws, boolean drawn, List<Long> lenders) {}
+      long batch,
+      List<Entry> pieces,
+      boolean draws,
+      boolean drawn,
+      List<Long> lenders,
+      long line,
+      long follows) {}
 
   /** {@code request} is null if the partner has it from an earlier turn. */
   public record Entry(long id, @Nullable Request request, Influence leaders) {}
 
-  /** One for each piece of the turn, unless it has a refusal. */
-  public record Accounts(List<Account> list, boolean ranAgain, Reply.@Nullable Why refusal) {}
+  /**
+   * One for each piece of the turn, unless it has a refusal. With {@code inTheWay}, another waits
+   * for a lock of the line, which must then pause.
+   */
+  public record Accounts(
+      List<Account> list, boolean ranAgain, Reply.@Nullable Why refusal, boolean inTheWay) {}
 
   /**
    * All of one writer's run of a piece that the other's run depends on.
@@ -56,8 +72,9 @@ public final class Partnership {
    * @param told the rows at the keys that the other has read
    */
   public record Influence(
-      @Nullable Stop stop, List<Key> asked, List<Told> told, List<Passed> passed) {
-    public static final Influence NONE = new Influence(null, List.of(), List.of(), List.of());
+      @Nullable Stop stop, List<Key> asked, List<Told> told, List<Passed> passed, List<Left> left) {
+    public static final Influence NONE =
+        new Influence(null, List.of(), List.of(), List.of(), List.of());
 
     private static final Codec<Influence> CODEC = Codec.tagged(Influence.class);
 
@@ -90,6 +107,9 @@ public final class Partnership {
   /** The rows that a step hands on to the later ones of its statement. */
   public record Passed(int step, byte[] rows) {}
 
+  /** Where a step of a function leads, and the values of the variables that it sets. */
+  public record Left(int step, int leap, byte[] values) {}
+
   /** What a step gave its client, if anything, and the last values that it drew. */
   public record Output(int step, Piece.@Nullable Answer answer, List<Reply.LastValue> drawn) {}
 
@@ -117,7 +137,7 @@ public final class Partnership {
 
   /**
    * The partner's share of a piece's commit. With {@code restsOnBatch}, it has read an earlier
-   * piece's row in a table where it has no part.
+   * piece's row in a table where it has no part. In a line it has an empty one there.
    */
   public record Seal(
       List<Part> parts,
@@ -133,8 +153,11 @@ public final class Partnership {
 
   public record Awaited(Reply.@Nullable Why refusal) {}
 
-  /** With {@code inDoubt}, further commits of the batch may have applied, or may yet. */
-  public record End(long batch, List<Made> commits, boolean inDoubt) {}
+  /**
+   * With {@code inDoubt}, further commits of the batch may have applied, or may yet. With {@code
+   * unsent}, it has sent none.
+   */
+  public record End(long batch, List<Made> commits, boolean inDoubt, boolean unsent) {}
 
   /** {@code versions} has one for each part of the piece's seal. */
   public record Made(long id, long position, long[] versions) {}

@@ -104,10 +104,12 @@ final class DateTimeFunctions {
     r.add(
         "clock_timestamp(): timestamptz",
         Volatility.VOLATILE,
-        a ->
-            a.environment().fixedDraw() == null
-                ? Chance.of(a.environment()).clock()
-                : a.environment().statementTime());
+        a -> {
+          a.environment().noteClock();
+          return a.environment().fixedDraw() == null
+              ? Chance.of(a.environment()).clock()
+              : a.environment().statementTime();
+        });
     r.add("localtimestamp(): timestamp", Volatility.STABLE, DateTimeFunctions::localNow);
     r.add("current_date(): date", Volatility.STABLE, a -> DateTimes.date(localNow(a)));
     r.add("localtime(): time", Volatility.STABLE, a -> DateTimes.timeOfDay(localNow(a)));

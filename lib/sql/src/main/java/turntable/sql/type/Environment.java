@@ -51,6 +51,9 @@ public interface Environment {
     return null;
   }
 
+  /** Is told that a result depends on the moment at which it is computed. */
+  default void noteClock() {}
+
   /** This environment for a drift check: nothing waits, varies or changes outside it. */
   default Environment withFixedDraw(double draw) {
     return new FixedDraws(this, draw);
@@ -131,6 +134,11 @@ public interface Environment {
     @Override
     default @Nullable ChanceLog chances() {
       return base().chances();
+    }
+
+    @Override
+    default void noteClock() {
+      base().noteClock();
     }
 
     @Override

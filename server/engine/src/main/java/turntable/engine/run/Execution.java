@@ -462,6 +462,13 @@ public final class Execution {
     }
 
     @Override
+    public void noteClock() {
+      if (speculation != null) {
+        speculation.noteClock();
+      }
+    }
+
+    @Override
     public long memoryLimit() {
       return job.terms().memoryBytes();
     }

@@ -11,6 +11,9 @@ public interface Speculation {
   /** At least one value. */
   SequenceRef.Drawn draw(SequenceRef sequence, int count);
 
+  /** See {@code Environment.noteClock}. */
+  void noteClock();
+
   /** Is called between steps of work, and throws once there have been too many. */
   void countWork();
 

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.Flow;
@@ -147,10 +148,20 @@ final class Blueprint {
     return steps;
   }
 
-  /** In rising order. */
-  long[] writtenIds() {
+  /** In rising order. New rows are seldom waited for, so they count only if there are no others. */
+  long[] contendedIds() {
+    long[] ids =
+        targetsOf(write ->
+            write.command() != Program.Command.INSERT
+                || (write.onConflict() != null && write.onConflict().update() != null));
+    return ids.length > 0 ? ids : targetsOf(_ -> true);
+  }
+
+  private long[] targetsOf(Predicate<Program.Write<Plan>> counts) {
     return steps.stream()
-        .filter(step -> step.plan().writes())
+        .filter(step ->
+            step.plan().bound().program() instanceof Program.Write<Plan> write
+                && counts.test(write))
         .mapToLong(step -> requireNonNull(step.plan().statement().target()).id())
         .distinct()
         .sorted()

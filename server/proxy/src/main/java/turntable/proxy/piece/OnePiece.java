@@ -150,7 +150,7 @@ public final class OnePiece {
           Blueprint.of(statements, conditions, session, planning, engines, routines);
       Delivery delivery =
           blueprint != null && courier.isWorthTrying(blueprint.shape())
-              ? courier.to(blueprint.tableIds(), blueprint.writtenIds(), attempt > 0)
+              ? courier.to(blueprint.tableIds(), blueprint.contendedIds(), attempt > 0)
               : null;
       if (blueprint == null || delivery == null) {
         return;

@@ -173,8 +173,7 @@ class PieceAnswersTest {
 
   @Test
   void soDoStoredFunctions(@TempDir Path root) throws SQLException {
-    // No function runs as a piece while its tables are on both engines.
-    play(root, CALLS, 2, TRANSACTIONS / 2, TRANSACTIONS / 4);
+    play(root, CALLS, 2, TRANSACTIONS / 2, TRANSACTIONS / 2);
   }
 
   private static void play(Path root, List<String> forms, int longest, int rounds, int leastPieces)

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -128,6 +129,98 @@ class PieceLocksTest extends TappedCluster {
     one.must("INSERT INTO late VALUES (1, 9); UPDATE late SET account = 1 WHERE id = 1");
     assertThat(two.must("SELECT v, nextval('log_id_seq'), account FROM t, late WHERE t.id = 1"))
         .isEqualTo("1|4|1");
+  }
+
+  private static final String PAY_BY_FUNCTION =
+      """
+      CREATE FUNCTION pay(OUT entry int, OUT total int) LANGUAGE plpgsql AS $$ DECLARE token float8; BEGIN
+        UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v, random() INTO total, token;
+        UPDATE log SET v = v + 1 WHERE id = 0 AND token >= 0;
+        IF NOT found THEN RAISE 'no sum'; END IF;
+        INSERT INTO log (v, account) VALUES (total, 1) RETURNING id INTO entry;
+      END $$
+      """;
+
+  @Test
+  void aFunctionOverTwoWritersTakesOneTurn() {
+    one.must("ALTER TABLE log SET ENGINE b", "INSERT INTO log VALUES (0, 0)", PAY_BY_FUNCTION);
+    // By then the proxy knows both tables to be as busy, and lets the first one's writer lead.
+    IntStream.range(0, 9).forEach(_ -> one.must("SELECT pay()"));
+    List<AtomicInteger> turns =
+        ENGINE_A.stream()
+            .map(node ->
+                tap(node)
+                    .count(message -> message instanceof Partnership.Turn turn && !turn.draws()))
+            .toList();
+    assertThat(one.must("SELECT * FROM pay()")).isEqualTo("10|10");
+    assertThat(turns.stream().mapToInt(AtomicInteger::get).sum()).isEqualTo(1);
+    assertThat(two.must("SELECT v FROM log WHERE id = 0")).isEqualTo("10");
+  }
+
+  @Test
+  void aStreamOverTwoWritersOverlapsAndStarvesNobody() throws SQLException {
+    one.must("ALTER TABLE log SET ENGINE b", "INSERT INTO log VALUES (0, 0)", PAY_BY_FUNCTION);
+    List<AtomicInteger> overlaps =
+        ENGINE_A.stream()
+            .map(node ->
+                tap(node)
+                    .count(
+                        message -> message instanceof Partnership.Turn turn && turn.follows() != 0))
+            .toList();
+    AtomicBoolean over = new AtomicBoolean();
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      crowd.add(new Client(cluster.connect("proxy-" + (1 + i % 2)), schema));
+    }
+    List<CompletableFuture<List<String>>> answers =
+        crowd.stream()
+            .map(client ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        Stream.generate(
+                                () -> over.get() ? "" : client.must("SELECT total FROM pay()"))
+                            .takeWhile(answer -> !answer.isEmpty())
+                            .toList(),
+                    Thread::startVirtualThread))
+            .toList();
+    try {
+      for (int i = 0; i < 6; i++) {
+        one.must(
+            "SELECT pg_sleep(0.02)",
+            "BEGIN",
+            "UPDATE log SET v = v + 1000000 WHERE id = 0",
+            "COMMIT");
+        one.must("ALTER TABLE log SET ENGINE " + (i % 3 == 1 ? "a" : "b"));
+      }
+    } finally {
+      over.set(true);
+    }
+    List<Integer> totals =
+        answers.stream()
+            .flatMap(each -> each.join().stream())
+            .map(Integer::valueOf)
+            .sorted()
+            .toList();
+    assertThat(totals).isEqualTo(IntStream.rangeClosed(1, totals.size()).boxed().toList());
+    assertThat(one.must("SELECT v - 6000000 FROM log WHERE id = 0")).isEqualTo("" + totals.size());
+    assertThat(overlaps).anyMatch(count -> count.get() > 0);
+    for (Client client : crowd) {
+      client.close();
+    }
+  }
+
+  @Test
+  void aPieceThatHasWaitedReadsTheClockAgain() {
+    one.must(
+        "CREATE TABLE times (id int PRIMARY KEY, at timestamptz)",
+        "INSERT INTO times VALUES (1, now())");
+    one.must("BEGIN", "SELECT FROM times WHERE id = 1 FOR UPDATE");
+    CompletableFuture<String> piece =
+        two.start("UPDATE times SET at = clock_timestamp() WHERE id = 1; " + ADD);
+    String freed = one.must("SELECT pg_sleep(0.03)", "SELECT clock_timestamp()");
+    one.must("COMMIT");
+    piece.join();
+    assertThat(one.must("SELECT at >= '" + freed + "' FROM times")).isEqualTo("t");
   }
 
   @Test

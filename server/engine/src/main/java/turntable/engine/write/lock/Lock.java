@@ -46,6 +46,10 @@ final class Lock {
       return lock.changes != changesBefore;
     }
 
+    boolean isAwaited() {
+      return gone != null || (!lock.waiters.isEmpty() && lock.isWantedAgainst(holder, mode));
+    }
+
     CompletableFuture<Void> gone() {
       if (gone == null) {
         gone = uses == 0 ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();

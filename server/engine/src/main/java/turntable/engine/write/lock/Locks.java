@@ -151,6 +151,13 @@ public final class Locks {
     }
   }
 
+  /** Whether another waits for one of the holder's locks. */
+  public boolean isAwaited(Holder holder) {
+    try (var _ = guard.hold()) {
+      return holder.uses.stream().anyMatch(use -> use.hold().isAwaited());
+    }
+  }
+
   /** Whether the holder could lock the key at once. */
   public boolean isFree(Holder holder, RowKey key, LockMode mode) {
     if (claims.over(key, mode, holder, 0) != null) {

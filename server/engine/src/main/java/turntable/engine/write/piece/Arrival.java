@@ -3,6 +3,7 @@ package turntable.engine.write.piece;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import turntable.engine.run.Services;
 import turntable.engine.write.lock.Places;
 import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.table.TableWriter;
+import turntable.engineapi.Flow;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
@@ -43,6 +45,7 @@ final class Arrival {
   /** Its place in its lane, which it keeps while it waits. */
   long number;
 
+  private final @Nullable StepMemo[] memos;
   private int waits;
   private boolean foretold;
 
@@ -66,6 +69,7 @@ final class Arrival {
     this.request = request;
     this.work = (Request.RunPiece) request.work();
     this.atPartner = atPartner;
+    this.memos = new StepMemo[piece().steps().size()];
 
     for (Piece.Step step : piece().steps()) {
       steps.add(isHere(step.atPartner()) ? new Execution(services, job, step.call()) : null);
@@ -160,6 +164,30 @@ final class Arrival {
 
   Execution step(int index) {
     return requireNonNull(steps.get(index));
+  }
+
+  /** Of the last time that the step was computed. */
+  @Nullable StepMemo memo(int index) {
+    return memos[index];
+  }
+
+  void keep(int index, StepMemo memo) {
+    memos[index] = memo;
+  }
+
+  boolean isAtPartner() {
+    return atPartner;
+  }
+
+  /** Whether a step at the partner reads one of these variables. */
+  boolean isReadAtPartner(List<Integer> variables) {
+    for (Piece.Step step : piece().steps()) {
+      Flow flow = step.flow();
+      if (step.atPartner() && flow != null && !Collections.disjoint(flow.inputs(), variables)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   CompletableFuture<Reply> reply() {

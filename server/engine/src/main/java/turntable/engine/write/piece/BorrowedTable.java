@@ -33,6 +33,10 @@ final class BorrowedTable {
     boolean read;
 
     @Nullable Row found;
+
+    /** Whether that is of an earlier batch of its line. */
+    boolean inherited;
+
     boolean written;
     @Nullable Row left;
   }
@@ -45,9 +49,13 @@ final class BorrowedTable {
   private final Map<RowKey, Slot> slots = new HashMap<>();
   private final Map<RowKey, LockMode> kept = new HashMap<>(0);
 
-  private long base;
+  private final @Nullable GuestLine line;
 
-  BorrowedTable(Locking locking, Supplier<Loan.Reach> reach) {
+  private long base;
+  private long inheritedSince = Long.MAX_VALUE;
+
+  BorrowedTable(Locking locking, Supplier<Loan.Reach> reach, @Nullable GuestLine line) {
+    this.line = line;
     this.reach = reach;
     this.locking = locking;
     this.since = writer().head().version().position();
@@ -100,7 +108,10 @@ final class BorrowedTable {
       return slot.left;
     }
     if (!slot.read) {
-      slot.found = writer().head().newest(key);
+      GuestLine.Pending pending = line == null ? null : line.pending(writer(), key);
+      slot.inherited = pending != null;
+      slot.found = pending != null ? pending.row() : writer().head().newest(key);
+      inheritedSince = Math.min(inheritedSince, pending != null ? pending.since() : Long.MAX_VALUE);
       slot.looked = true;
       slot.read = (slot.blocked & LockMode.CHANGE.bit()) != 0;
     }
@@ -131,6 +142,15 @@ final class BorrowedTable {
   /** The head had every commit up to this position before any row was read. */
   long since() {
     return since;
+  }
+
+  /** No comparison shows whether another writer has changed a pending row, so the catalog must. */
+  long inheritedSince() {
+    return inheritedSince;
+  }
+
+  boolean isAwaited() {
+    return writer().locks().isAwaited(locking.holder());
   }
 
   /** A link guards the rows that it writes. Any other lock must last until the outcome. */
@@ -191,7 +211,7 @@ final class BorrowedTable {
     if (isDisturbed()) {
       Snapshot table = writer().changes().at(version);
       slots.forEach((key, slot) -> {
-        if (slot.looked && !isAsFound(key, slot, key.findIn(table))) {
+        if (slot.looked && !slot.inherited && !isAsFound(key, slot, key.findIn(table))) {
           throw AgainException.overtaken();
         }
       });
@@ -210,16 +230,13 @@ final class BorrowedTable {
   }
 
   /**
-   * Whether a piece of the batch has changed what is at a key, or with {@code onlyId} put another
-   * row there.
+   * Whether a piece of the batch or its line has changed what is at a key, or with {@code onlyId}
+   * put another row there.
    */
   boolean hasChanged(RowKey key, boolean onlyId) {
     Slot slot = slotOf(key);
-    return slot.written
-        && !(onlyId
-            && slot.found != null
-            && slot.left != null
-            && slot.found.id() == slot.left.id());
+    boolean sameRow = slot.found != null && slot.left != null && slot.found.id() == slot.left.id();
+    return slot.inherited || (slot.written && !(onlyId && sameRow));
   }
 
   boolean keepsLocks() {

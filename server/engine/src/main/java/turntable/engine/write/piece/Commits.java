@@ -18,6 +18,8 @@ import turntable.engine.write.chain.Head;
 import turntable.engineapi.CatalogFull;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Reply;
+import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
 
 /** Sends the commits of one batch, replies to its pieces, and gives its locks back. */
 final class Commits {
@@ -28,8 +30,7 @@ final class Commits {
   /** Of all that it has sent. */
   private final List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
 
-  /** Of the pieces that write. */
-  private final SequencedMap<Arrival, CompletableFuture<Outcome>> writes = new LinkedHashMap<>();
+  private final SequencedMap<Arrival, CompletableFuture<Outcome>> byPiece = new LinkedHashMap<>();
 
   Commits(Services services, Loan loan, Serials serials) {
     this.serials = serials;
@@ -58,11 +59,15 @@ final class Commits {
           runs.get(i).arrival().reply().complete(replyTo(new Outcome.Unknown()));
           outcomes.add(CompletableFuture.completedFuture(new Outcome.Unknown()));
         }
+        loan.partner().line().noteBroken();
         // The later ones ran on this one's rows.
         runs.subList(i, runs.size())
             .forEach(run -> run.arrival().reply().completeExceptionally(failure));
         return false;
       }
+    }
+    if (!runs.isEmpty()) {
+      loan.partner().line().noteSent(loan.id());
     }
     return true;
   }
@@ -74,7 +79,7 @@ final class Commits {
   private CompletableFuture<Outcome> commit(PieceRun run) {
     Arrival arrival = run.arrival();
     if (loan.partner().sealOf(arrival).restsOnBatch()
-        && !writes.values().stream().allMatch(each -> each.join() instanceof Outcome.Committed)) {
+        && !byPiece.values().stream().allMatch(each -> each.join() instanceof Outcome.Committed)) {
       throw AgainException.overtaken();
     }
     Reply.Ran unsaved = run.writes() ? null : run.answers();
@@ -98,9 +103,7 @@ final class Commits {
       }
     }
     CompletableFuture<Outcome> outcome = Head.appendAll(shares, sender(run, id));
-    if (unsaved == null) {
-      writes.put(arrival, outcome);
-    }
+    byPiece.put(arrival, outcome);
     var _ =
         outcome.thenAccept(ended ->
             arrival.reply().complete(unsaved == null ? replyTo(ended) : replyTo(ended, unsaved)));
@@ -138,17 +141,28 @@ final class Commits {
     return outcome instanceof Outcome.Committed ? unsaved : new Reply.Again(Reply.Why.OVERTAKEN);
   }
 
-  /** A partner has no chain to rest on, so the next batch waits until it has heard the outcomes. */
   void giveBack() {
     loan.tables().forEach(BorrowedTable::giveBack);
     loan.dismissLenders();
     CompletableFuture<Void> ended =
         CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
-    if (loan.partner().exists()) {
-      ended.join();
-      loan.partner().end(writes, isInDoubt());
-    }
+    CompletableFuture<?> freed = ended.thenCompose(_ -> endAtPartner());
     var _ = ended.thenRun(this::endLoan);
+    // Pieces that queued for their rows any sooner would use up their turns, and form a convoy.
+    if (loan.partner().mustPause() || (outcomes.isEmpty() && loan.partner().exists())) {
+      ended.join();
+      Futures.awaitFor(freed, TimeLimits.RELEASE.toNanos());
+    }
+  }
+
+  private CompletableFuture<?> endAtPartner() {
+    if (!loan.partner().exists()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (!outcomes.stream().allMatch(outcome -> outcome.join() instanceof Outcome.Committed)) {
+      loan.partner().line().noteBroken();
+    }
+    return loan.partner().end(byPiece, isInDoubt());
   }
 
   private boolean isInDoubt() {

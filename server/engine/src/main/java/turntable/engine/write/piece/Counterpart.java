@@ -8,6 +8,7 @@ import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Partnership.Influence;
+import turntable.engineapi.Partnership.Left;
 import turntable.engineapi.Partnership.Passed;
 import turntable.engineapi.Partnership.Stop;
 import turntable.engineapi.Partnership.Told;
@@ -25,6 +26,7 @@ final class Counterpart {
   private final List<Partnership.Key> asked = new ArrayList<>(0);
   private final List<Told> told = new ArrayList<>(0);
   private final List<Passed> passed = new ArrayList<>(0);
+  private final List<Left> left = new ArrayList<>(0);
 
   Counterpart(Account theirs) {
     this.theirs = theirs;
@@ -60,16 +62,33 @@ final class Counterpart {
     return asked.getLast();
   }
 
+  /** For a step that starts again. */
+  void forgetAsked(int position) {
+    asked.removeIf(key -> key.position() == position);
+  }
+
   /**
-   * A row of the other's table. It seems absent until the other has told it, and the run is
-   * repeated.
+   * The values of a row of the other's table. It seems absent until the other has told it, and the
+   * run is repeated.
    */
-  @Nullable Row find(int position, long tableId, RowKey key) {
+  byte @Nullable [] find(int position, long tableId, RowKey key) {
     Partnership.Key wanted = ask(position, tableId, key.constraint(), key.values(), 0);
     for (Told each : theirs.influence().told()) {
-      if (each.row() != null && each.key().isSameAs(wanted)) {
-        // The id and the stamp of a new row differ from run to run, and only its writer needs them.
-        return new Row(key.hash(), 1, false, Values.decode(each.row()).toArray());
+      if (each.key().isSameAs(wanted)) {
+        return each.row();
+      }
+    }
+    return null;
+  }
+
+  void tell(Left step) {
+    left.add(step);
+  }
+
+  @Nullable Left leftBy(int step) {
+    for (Left each : theirs.influence().left()) {
+      if (each.step() == step) {
+        return each;
       }
     }
     return null;
@@ -89,6 +108,6 @@ final class Counterpart {
   }
 
   Influence influence(@Nullable Stop own) {
-    return new Influence(own, asked, told, passed);
+    return new Influence(own, asked, told, passed, left);
   }
 }

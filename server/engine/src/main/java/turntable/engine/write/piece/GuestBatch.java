@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
@@ -29,27 +31,29 @@ import turntable.net.Deadline;
 
 /**
  * This node's part in a batch that another leads. The leader sends the commits, so they cannot be
- * links of this node's chains. They have a chain of their own in each table, and their locks stay
- * until the leader has told the outcomes. The monitor guards the fields.
+ * links of this node's chains. They are links of its {@link GuestLine}, and their locks stay until
+ * the leader has told the outcomes. The monitor guards the fields.
  */
 final class GuestBatch {
-  /** A chain that is passed from one batch to the next, as the catalog remembers only a few. */
-  record GuestChain(long id, long nextLink) {}
-
   private final PieceContext context;
   private final BatchRuns batch;
   private final Map<Long, Arrival> pieces = new HashMap<>();
   private final SequencedMap<Long, PieceRun> runs = new LinkedHashMap<>();
 
   /** By piece, the shares that were sealed last. */
-  private final Map<Long, List<PieceTable>> sealed = new HashMap<>();
+  private final Map<Long, List<PieceTable>> sealed = new LinkedHashMap<>();
 
-  private final Map<TableWriter, GuestChain> chainsAtStart = new HashMap<>();
-  private final Map<TableWriter, GuestChain> chains = new HashMap<>();
+  private final Map<Long, GuestLine> lines;
+
+  /** Null before its first turn. A leader that names none has one for this batch alone. */
+  private @Nullable GuestLine line;
+
+  private long lineId;
   private boolean over;
 
-  GuestBatch(PieceContext context, long id) {
+  GuestBatch(PieceContext context, Map<Long, GuestLine> lines, long id) {
     this.context = context;
+    this.lines = lines;
     this.batch = new BatchRuns(context, new Loan(context, id, null));
   }
 
@@ -78,7 +82,7 @@ final class GuestBatch {
     if (over || (turn.draws() && runs.isEmpty())) {
       throw AgainException.overtaken();
     }
-    batch.loan().borrowFrom(turn.lenders());
+    GuestLine joined = line != null ? line : join(turn);
     if (turn.drawn()) {
       batch.loan().noteDraw();
     }
@@ -90,6 +94,7 @@ final class GuestBatch {
                 .getAsBoolean();
     if (runsAgain) {
       runs.clear();
+      sealed.clear();
       batch.startOver();
       for (Partnership.Entry entry : turn.pieces()) {
         runs.put(entry.id(), batch.next(arrivalOf(entry), Account.of(entry.leaders())));
@@ -99,12 +104,36 @@ final class GuestBatch {
     if (seals) {
       prepareToSeal();
     }
-    return new Partnership.Accounts(
+    Map<TableWriter, Long> linked = new HashMap<>();
+    List<Account> accounts =
         runs.values().stream()
-            .map(run -> run.account(seals && run.hasAnswers() ? seal(run) : null))
-            .toList(),
-        runsAgain,
-        null);
+            .map(run -> run.account(seals && run.hasAnswers() ? seal(run, linked) : null))
+            .toList();
+    joined.noteSealed(id(), sealed.values().stream().flatMap(List::stream).toList());
+    return new Partnership.Accounts(accounts, runsAgain, null, joined.isInTheWay());
+  }
+
+  private long id() {
+    return batch.loan().id();
+  }
+
+  private GuestLine join(Partnership.Turn turn) {
+    lineId = turn.line() != 0 ? turn.line() : id();
+    GuestLine joined =
+        lines.compute(
+            lineId,
+            (_, open) -> {
+              GuestLine found = open != null ? open : new GuestLine(context);
+              found.join(batch.loan());
+              return found;
+            });
+    line = joined;
+    joined.noteSent(turn.follows());
+    batch
+        .loan()
+        .borrowFrom(Stream.concat(turn.lenders().stream(), joined.batches().stream()).toList());
+    batch.loan().follow(joined);
+    return joined;
   }
 
   private Arrival arrivalOf(Partnership.Entry entry) {
@@ -123,7 +152,6 @@ final class GuestBatch {
 
   private void prepareToSeal() {
     sealed.clear();
-    chains.clear();
     List<PieceRun> answered = runs.values().stream().filter(PieceRun::hasAnswers).toList();
     answered.forEach(run -> run.tables().forEach(PieceTable::keepAllLocks));
     batch.prepareToCommit(answered);
@@ -131,16 +159,18 @@ final class GuestBatch {
     batch.loan().tables().forEach(BorrowedTable::awaitCommitted);
   }
 
-  private Partnership.Seal seal(PieceRun run) {
-    List<PieceTable> tables = run.tables().stream().filter(PieceTable::isWritten).toList();
+  /** {@code linked} counts the links that the earlier runs have got. */
+  private Partnership.Seal seal(PieceRun run, Map<TableWriter, Long> linked) {
+    boolean linksReads = lineId != id();
+    List<PieceTable> tables =
+        run.tables().stream()
+            .filter(table -> table.isWritten() || (linksReads && table.restsOnLine()))
+            .toList();
     List<Part> parts = new ArrayList<>(tables.size());
     for (PieceTable table : tables) {
-      GuestChain chain =
-          chains.computeIfAbsent(
-              table.writer(),
-              writer -> chainsAtStart.computeIfAbsent(writer, context::takeGuestChain));
-      chains.put(table.writer(), new GuestChain(chain.id(), chain.nextLink() + 1));
-      parts.add(table.guestPart(chain.id(), chain.nextLink()));
+      GuestLine.Chain chain = requireNonNull(line).chainOf(table.writer());
+      long before = linked.merge(table.writer(), 1L, Long::sum) - 1;
+      parts.add(table.guestPart(chain.id(), chain.nextLink() + before));
     }
     if (!tables.isEmpty()) {
       sealed.put(run.arrival().request().id(), tables);
@@ -149,7 +179,7 @@ final class GuestBatch {
         parts,
         run.tables().stream().map(PieceTable::trace).toList(),
         run.requirements(),
-        run.tables().stream().anyMatch(table -> !table.isWritten() && table.restsOnBatch()));
+        run.tables().stream().anyMatch(table -> !tables.contains(table) && table.restsOnLine()));
   }
 
   /**
@@ -159,16 +189,28 @@ final class GuestBatch {
     over = true;
     long position = runs.isEmpty() ? 0 : EngineProtocol.Finish.IN_DOUBT;
     Map<Long, EngineProtocol.Made> newest = new HashMap<>();
+    boolean whole = end.unsent();
     try {
+      if (line != null && !end.unsent()) {
+        if (end.inDoubt()) {
+          line.forget(id(), false);
+        }
+        line.noteSent(id());
+      }
       settleDraws(end);
       takeIn(end.commits())
           .forEach((writer, version) ->
               newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
       if (!end.inDoubt()) {
+        whole |= sealed.isEmpty();
         position = end.commits().isEmpty() ? 0 : end.commits().getLast().position();
       }
     } finally {
+      if (line != null) {
+        line.forget(id(), whole);
+      }
       batch.loan().finish(position, newest);
+      lines.computeIfPresent(lineId, (_, open) -> open.leave(id()) ? null : open);
       pieces.values().forEach(piece -> piece.job().finish());
     }
     return end.commits().stream()
@@ -177,7 +219,7 @@ final class GuestBatch {
         .count();
   }
 
-  /** The leader says nothing of a piece that wrote nothing, so that one's values stay drawn. */
+  /** An earlier release says nothing of a piece that wrote nothing, so its values stay drawn. */
   private void settleDraws(Partnership.End end) {
     Set<Long> made = end.commits().stream().map(Partnership.Made::id).collect(Collectors.toSet());
     runs.forEach((id, run) -> {
@@ -191,7 +233,7 @@ final class GuestBatch {
   /** Returns the last version that the commits gave each table. */
   private Map<TableWriter, Version> takeIn(List<Partnership.Made> commits) {
     Map<TableWriter, Version> newest = new HashMap<>();
-    chains.keySet().forEach(writer -> writer.head().settle());
+    batch.loan().tables().forEach(table -> table.writer().head().settle());
     for (Partnership.Made made : commits) {
       List<PieceTable> tables = Objects.requireNonNullElse(sealed.remove(made.id()), List.of());
       for (int i = 0; i < tables.size(); i++) {
@@ -202,9 +244,6 @@ final class GuestBatch {
       }
     }
     newest.forEach((writer, version) -> writer.head().catchUp(version));
-    if (sealed.isEmpty()) {
-      context.guestChains().putAll(chains);
-    }
     return newest;
   }
 }

@@ -17,6 +17,7 @@ public final class GuestBatches {
 
   private final PieceContext context;
   private final Map<Long, Open> batches = new ConcurrentHashMap<>();
+  private final Map<Long, GuestLine> lines = new ConcurrentHashMap<>();
 
   GuestBatches(PieceContext context) {
     this.context = context;
@@ -26,7 +27,7 @@ public final class GuestBatches {
     try {
       return open(turn.batch()).take(turn);
     } catch (AgainException again) {
-      return new Partnership.Accounts(List.of(), true, again.why());
+      return new Partnership.Accounts(List.of(), true, again.why(), false);
     } finally {
       rest(turn.batch());
     }
@@ -53,13 +54,12 @@ public final class GuestBatches {
 
   /** Frees the locks of the batches whose leaders have fallen silent. It does not block. */
   public void sweep() {
-    batches.forEach(
-        (id, open) -> {
-          if (open.busy() == 0 && open.silentAfter().passed() && batches.remove(id, open)) {
-            Thread.startVirtualThread(
-                () -> open.work().end(new Partnership.End(id, List.of(), true)));
-          }
-        });
+    batches.forEach((id, open) -> {
+      if (open.busy() == 0 && open.silentAfter().passed() && batches.remove(id, open)) {
+        Thread.startVirtualThread(
+            () -> open.work().end(new Partnership.End(id, List.of(), true, false)));
+      }
+    });
   }
 
   private GuestBatch open(long id) {
@@ -68,7 +68,7 @@ public final class GuestBatches {
             id,
             (_, open) ->
                 open == null
-                    ? heard(new GuestBatch(context, id), 1)
+                    ? heard(new GuestBatch(context, lines, id), 1)
                     : heard(open.work(), open.busy() + 1))
         .work();
   }

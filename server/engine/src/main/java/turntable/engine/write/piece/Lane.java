@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Outcome;
@@ -42,6 +43,7 @@ final class Lane {
   record Key(long tableHere, long tableAtPartner) {}
 
   private final PieceContext context;
+  private final Function<Address, Line> lines;
   private final Consumer<Lane> onIdle;
   private final Queue<Arrival> queue =
       new PriorityQueue<>(Comparator.comparingLong(piece -> piece.number));
@@ -58,7 +60,8 @@ final class Lane {
   private boolean closed;
   private volatile boolean waitsForStorage;
 
-  Lane(PieceContext context, Consumer<Lane> onIdle) {
+  Lane(PieceContext context, Function<Address, Line> lines, Consumer<Lane> onIdle) {
+    this.lines = lines;
     this.context = context;
     this.onIdle = onIdle;
   }
@@ -148,6 +151,9 @@ final class Lane {
           barred.addAll(first.barred());
         }
         Loan loan = loans.isEmpty() ? new Loan(context, partner) : loans.getFirst();
+        if (partner != null) {
+          loan.partner().follow(lines.apply(partner));
+        }
         WholeBatch whole = new WholeBatch(context, barring(loan, barred), batch);
         whole.play().forEach(this::setAside);
         waitsForStorage = whole.waitedForStorage();

@@ -49,6 +49,7 @@ final class Loan {
 
   private final List<Loan> merged = new ArrayList<>(0);
   private List<Long> lenders = List.of();
+  private @Nullable GuestLine line;
   private Reach reach = Reach.ALL;
 
   Loan(PieceContext context, @Nullable Address partner) {
@@ -90,6 +91,11 @@ final class Loan {
 
   void borrowFrom(List<Long> owners) {
     lenders = owners;
+  }
+
+  /** Before its first run at a partner. */
+  void follow(GuestLine earlier) {
+    line = earlier;
   }
 
   List<Long> lenders() {
@@ -144,7 +150,8 @@ final class Loan {
             new BorrowedTable(
                 new Locking(
                     owner, writer, holderIn(writer), STEP, LockMode.ROW_SHARE, Waiting.NEVER),
-                () -> reach));
+                () -> reach,
+                line));
   }
 
   Collection<BorrowedTable> tables() {

@@ -24,7 +24,6 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
-import turntable.sql.memory.Futures;
 
 /**
  * The other writer of a batch, as its leader sees it. Most batches have none, and this does
@@ -41,6 +40,9 @@ final class Partner {
   private final Map<Arrival, Account> accounts = new HashMap<>(0);
   private final AtomicBoolean open = new AtomicBoolean();
 
+  private Line line = new Line(0, null);
+  private boolean inTheWay;
+
   Partner(Transport transport, @Nullable Address address, long batch) {
     this.transport = transport;
     this.address = address;
@@ -53,6 +55,19 @@ final class Partner {
 
   boolean exists() {
     return address != null;
+  }
+
+  void follow(Line earlier) {
+    line = earlier;
+  }
+
+  Line line() {
+    return line;
+  }
+
+  /** Whether the next batch must wait until this one's locks are free. */
+  boolean mustPause() {
+    return exists() && (line.id() == 0 || inTheWay);
   }
 
   Account accountOf(Arrival piece) {
@@ -85,9 +100,12 @@ final class Partner {
     Partnership.Accounts answer =
         call(
             Partnership.RUN,
-            new Partnership.Turn(batch, entries, draws, loan.hasDrawn(), loan.lenders()),
+            new Partnership.Turn(
+                batch, entries, draws, loan.hasDrawn(), loan.lenders(), line.id(), line.lastSent()),
             TimeLimits.SILENCE);
+    inTheWay = answer.inTheWay();
     if (answer.refusal() != null) {
+      line.noteBroken();
       throw new AgainException(answer.refusal());
     }
     told.clear();
@@ -132,8 +150,8 @@ final class Partner {
     }
   }
 
-  /** Tells it the outcomes, and waits until its locks are free. */
-  void end(Map<Arrival, CompletableFuture<Outcome>> outcomes, boolean inDoubt) {
+  /** Tells it the outcomes. The result is done once its locks are free. */
+  CompletableFuture<?> end(Map<Arrival, CompletableFuture<Outcome>> outcomes, boolean inDoubt) {
     List<Partnership.Made> made = new ArrayList<>();
     outcomes.forEach((piece, outcome) -> {
       if (outcome.join() instanceof Outcome.Committed(long position, long[] versions)) {
@@ -145,21 +163,22 @@ final class Partner {
                 Arrays.copyOfRange(versions, first, versions.length)));
       }
     });
-    Futures.awaitFor(tellEnd(made, inDoubt), TimeLimits.RELEASE.toNanos());
+    return tellEnd(made, inDoubt, outcomes.isEmpty() && !inDoubt);
   }
 
   /** For a batch that commits nothing. It does not block, and any thread may call it. */
   void dismiss() {
-    var _ = tellEnd(List.of(), false);
+    var _ = tellEnd(List.of(), false, true);
   }
 
   /** If the message is lost, the partner soon frees its locks as after a failure. */
-  private CompletableFuture<?> tellEnd(List<Partnership.Made> made, boolean inDoubt) {
+  private CompletableFuture<?> tellEnd(
+      List<Partnership.Made> made, boolean inDoubt, boolean unsent) {
     return open.getAndSet(false)
         ? transport.call(
             requireNonNull(address),
             Partnership.END,
-            new Partnership.End(batch, made, inDoubt),
+            new Partnership.End(batch, made, inDoubt, unsent),
             Deadline.after(TimeLimits.SILENCE))
         : CompletableFuture.completedFuture(null);
   }

@@ -2,7 +2,6 @@ package turntable.engine.write.piece;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +26,7 @@ record PieceContext(
     Address self,
     Set<Long> borrowers,
     SequenceLeases leases,
-    Cache<TableWriter, GuestBatch.GuestChain> guestChains) {
+    Cache<TableWriter, GuestLine.Chain> guestChains) {
 
   PieceContext(
       Services services,
@@ -74,11 +73,5 @@ record PieceContext(
     if (isToBeOpened(table)) {
       var _ = CompletableFuture.runAsync(() -> writerOf(table), Thread::startVirtualThread);
     }
-  }
-
-  GuestBatch.GuestChain takeGuestChain(TableWriter writer) {
-    return Objects.requireNonNullElseGet(
-        guestChains.asMap().remove(writer),
-        () -> new GuestBatch.GuestChain(services.ids().next(), 0));
   }
 }

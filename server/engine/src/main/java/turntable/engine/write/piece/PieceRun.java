@@ -2,6 +2,8 @@ package turntable.engine.write.piece;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
@@ -22,6 +25,7 @@ import turntable.engine.run.Speculation;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
+import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Flow;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Partnership;
@@ -30,6 +34,7 @@ import turntable.engineapi.Partnership.Output;
 import turntable.engineapi.Partnership.Stop;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.vector.Batch;
@@ -64,6 +69,16 @@ final class PieceRun implements Speculation {
   private final PassedRows passed = new PassedRows();
   private final CallState call = new CallState();
   private final long firstStamp;
+  private final LongSet stamps = new LongArraySet();
+
+  /** That of the step that is being computed. */
+  private StepMemo memo = new StepMemo(Map.of());
+
+  /** The last step that has run here. */
+  private int lastRun = -1;
+
+  /** Whether it has guessed the result of a step, and so must run again. */
+  private boolean provisional;
 
   /** Those of the step that is running. */
   private List<Reply.LastValue> drawn = List.of();
@@ -112,21 +127,21 @@ final class PieceRun implements Speculation {
   }
 
   boolean isInDoubt() {
-    return theirs().inDoubt() || tables().stream().anyMatch(PieceTable::isInDoubt);
+    return provisional || theirs().inDoubt() || tables().stream().anyMatch(PieceTable::isInDoubt);
   }
 
   /** Tells the stamps of its rows. */
   LongPredicate stamps() {
-    long first = firstStamp;
-    long end = first + steps.size();
-    return stamp -> stamp >= first && stamp < end;
+    return stamps::contains;
   }
 
   /** An error counts only if the other writer could do its part of that step. */
   private @Nullable Stop stop() {
     Stop theirs = other.stopAt(position);
-    if (theirs != null && theirs.orphan() != null && ownStop != null && ownStop.orphan() != null) {
-      return new Stop(position, null, Reply.Why.WOULD_WAIT, null);
+    if (theirs != null && theirs.failure() != null && orphan != null && refusal == null) {
+      return theirs.orphan() == null
+          ? ownStop
+          : new Stop(position, null, Reply.Why.WOULD_WAIT, null);
     }
     return theirs != null && (ownStop == null || ownStop.failure() != null) ? theirs : ownStop;
   }
@@ -235,6 +250,9 @@ final class PieceRun implements Speculation {
     boolean inCall =
         failure() != null && position / 2 < steps.size() && steps.get(position / 2).flow() != null;
     Stop stop = stop();
+    if (stop != null && stop.orphan() != null) {
+      call.stay();
+    }
     return new Reply.Ran(
         answers,
         failure(),
@@ -312,14 +330,23 @@ final class PieceRun implements Speculation {
           throw new SqlException(SqlState.FOREIGN_KEY_VIOLATION, "a parent is missing");
         }
         passed.clear();
-        call.throwIfExited();
+        if (lastRun == index) {
+          call.throwIfExited();
+        }
       }
-    } else if (steps.get(index).flow() != null && arrival.piece().partner() != null) {
-      throw new AgainException(Reply.Why.WOULD_WAIT);
-    } else if (!arrival.isHere(steps.get(index).atPartner())) {
-      standBy(index);
     } else if (!call.skips(index)) {
-      runStep(index);
+      Flow flow = steps.get(index).flow();
+      if (flow != null) {
+        call.enter(index, flow);
+      }
+      if (!arrival.isHere(steps.get(index).atPartner())) {
+        standBy(index);
+      } else if (flow == null || call.knowsInputsOf(flow)) {
+        runStep(index);
+      } else {
+        provisional = true;
+        call.guess(flow);
+      }
     }
   }
 
@@ -335,29 +362,75 @@ final class PieceRun implements Speculation {
     if (passing != null) {
       passed.add(passing, other.passedBy(index));
     }
+    Flow flow = steps.get(index).flow();
+    Partnership.Left left = flow == null ? null : other.leftBy(index);
+    if (flow != null && left != null) {
+      call.leave(flow, left);
+    } else if (flow != null && other.stopAt(position) == null) {
+      // The leader is silent where the partner's guess does no harm.
+      provisional |= !arrival.isAtPartner();
+      call.guess(flow);
+    }
   }
 
   private void runStep(int index) {
     Piece.Step step = steps.get(index);
-    Execution execution = arrival.step(index).within(this, parametersOf(step));
-    work = 0;
+    Execution execution = arrival.step(index);
+    lastRun = index;
     drawn = List.of();
     Piece.Answer answer = null;
     try {
       answer =
           switch (execution.statement().program()) {
             case Program.Read<PlannedQuery> read -> {
-              try (BatchStream rows = execution.open(read.query())) {
-                yield answer(execution, 0, Batches.drain(rows), read.query());
-              }
+              StepResult result = resultOf(index, bound -> read(bound, read.query()));
+              yield answer(execution, 0, result.rows(), read.query());
             }
             case Program.Write<PlannedQuery> program -> {
-              StepWrite write = write(step, execution, program, firstStamp + index);
+              StepWrite write = write(index, execution, program);
               yield answer(execution, write.count(), write.returned(), program.returning());
             }
           };
     } finally {
       outputs.add(new Output(index, answer, drawn));
+    }
+    if (step.flow() != null && isNews(step.flow())) {
+      other.tell(call.left(step.flow()));
+    }
+  }
+
+  /** Whatever the leader tells takes another turn, so it keeps what the partner does not need. */
+  private boolean isNews(Flow flow) {
+    return arrival.piece().partner() != null
+        && (arrival.isAtPartner()
+            || !call.leapsAsGuessed(flow)
+            || arrival.isReadAtPartner(CallState.setBy(flow)));
+  }
+
+  private StepResult resultOf(int index, Function<Execution, StepResult> compute) {
+    Map<Integer, ?> parameters = parametersOf(steps.get(index));
+    memo = new StepMemo(parameters);
+    StepMemo last = arrival.memo(index);
+    if (last != null) {
+      Runnable takeBack = serials.checkpoint();
+      StepResult result = last.resultFor(memo, this);
+      if (result != null) {
+        return result;
+      }
+      takeBack.run();
+      drawn = List.of();
+      other.forgetAsked(position);
+    }
+    work = 0;
+    StepResult result = compute.apply(arrival.step(index).within(this, parameters));
+    memo.keep(result);
+    arrival.keep(index, memo);
+    return result;
+  }
+
+  private static StepResult read(Execution execution, PlannedQuery query) {
+    try (BatchStream rows = execution.open(query)) {
+      return new StepResult(Batches.drain(rows), null, 0);
     }
   }
 
@@ -367,12 +440,13 @@ final class PieceRun implements Speculation {
     if (step.lastValues().isEmpty() && flow == null) {
       return passed.parameters();
     }
-    if (arrival.piece().partner() != null) {
+    if (arrival.piece().partner() != null
+        && step.lastValues().containsValue(Piece.Step.ANY_SEQUENCE)) {
       throw new AgainException(Reply.Why.WOULD_WAIT);
     }
     Map<Integer, @Nullable Object> all = new HashMap<>(passed.parameters());
     if (flow != null) {
-      call.enter(position / 2, flow, all);
+      call.addInputs(flow, all);
     }
     step.lastValues()
         .forEach((parameter, sequence) ->
@@ -424,23 +498,17 @@ final class PieceRun implements Speculation {
         count, shown ? execution.answer(Batches.stream(rows), types) : Reply.Rows.NONE);
   }
 
-  private StepWrite write(
-      Piece.Step step, Execution execution, Program.Write<PlannedQuery> program, long stamp) {
+  private StepWrite write(int index, Execution execution, Program.Write<PlannedQuery> program) {
+    Piece.Step step = steps.get(index);
     PieceTable table = tables.get(execution.relation(program.target()).id());
     tables.lock(
         position,
         table,
         null,
         program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
-    StepWrite write =
-        StepWrite.of(
-            services,
-            arrival.job(),
-            step,
-            execution,
-            table,
-            key -> findForWrite(table, key),
-            stamp);
+    StepResult result = resultOf(index, bound -> compute(step, bound, table, firstStamp + index));
+    StepWrite write = requireNonNull(result.write());
+    stamps.add(result.stamp());
     written.addAll(write.effect().rows());
     if (!Changes.isSmall(written)) {
       throw refusal();
@@ -451,8 +519,22 @@ final class PieceRun implements Speculation {
     return write;
   }
 
-  private @Nullable Row findForWrite(PieceTable table, RowKey key) {
-    Row row = table.find(key);
+  private StepResult compute(Piece.Step step, Execution execution, PieceTable table, long stamp) {
+    long id = table.writer().tableId();
+    StepWrite write =
+        StepWrite.of(
+            services,
+            arrival.job(),
+            step,
+            execution,
+            table,
+            key -> memo.<@Nullable Row>look(this, run -> run.findForWrite(id, key)),
+            stamp);
+    return new StepResult(write.returned(), write, stamp);
+  }
+
+  private @Nullable Row findForWrite(long tableId, RowKey key) {
+    Row row = tables.get(tableId).find(key);
     metGuess |= row != null && !drawn.isEmpty() && key.values().stream().anyMatch(serials::isGuess);
     return row;
   }
@@ -465,19 +547,38 @@ final class PieceRun implements Speculation {
 
   @Override
   public DataSource rowsOf(Relation relation) {
-    if (!arrival.has(relation.id())) {
+    long id = relation.id();
+    if (!arrival.has(id)) {
       return new RowsByKey(
           new Layout((Definition.Table) relation.definition()),
           IndexOffer.NONE,
-          key -> other.find(position, relation.id(), key));
+          key -> findAtOther(id, key));
     }
-    PieceTable table = toRead(relation.id());
+    TableWriter writer = memo.look(this, run -> run.toRead(id).writer());
     return new RowsByKey(
-        table.writer().layout(), table.writer().head().snapshot().indexes(), table::find);
+        writer.layout(),
+        writer.head().snapshot().indexes(),
+        key -> memo.<@Nullable Row>look(this, run -> run.tables.get(id).find(key)));
+  }
+
+  /** The id and the stamp of a new row differ from run to run, and only its writer needs them. */
+  private @Nullable Row findAtOther(long tableId, RowKey key) {
+    byte[] values =
+        memo.<byte @Nullable []>look(this, run -> run.other.find(run.position, tableId, key));
+    return values == null ? null : new Row(key.hash(), 1, false, Values.decode(values).toArray());
+  }
+
+  @Override
+  public void noteClock() {
+    memo.noteClock();
   }
 
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
+    return memo.look(this, run -> run.take(sequence, count));
+  }
+
+  private SequenceRef.Drawn take(SequenceRef sequence, int count) {
     SequenceRef.Drawn values =
         serials.take(sequence, count, () -> arrival.claimantAt(position / 2));
     drawn = new ArrayList<>(drawn);

@@ -128,6 +128,10 @@ final class PieceTable {
     missingParents.forEach(key -> locks.put(key, LockMode.GLANCE));
   }
 
+  Map<RowKey, @Nullable Row> written() {
+    return written;
+  }
+
   /** Shows its rows to the later pieces of its batch. */
   void publish() {
     written.forEach(table::put);
@@ -137,7 +141,7 @@ final class PieceTable {
     locks.forEach(table::keepUntilOutcome);
   }
 
-  boolean restsOnBatch() {
+  boolean restsOnLine() {
     return seen.keys().stream().anyMatch(key -> table.hasChanged(key, false))
         || parents.keySet().stream().anyMatch(key -> table.hasChanged(key, true));
   }
@@ -189,8 +193,12 @@ final class PieceTable {
         writer().definedAt(),
         writer().epoch(),
         table.tenure(),
-        Math.max(table.since(), target.position()),
+        Math.min(ownSince(), table.inheritedSince()),
         !written.keySet().containsAll(locks.keySet()));
+  }
+
+  long ownSince() {
+    return Math.max(table.since(), target.position());
   }
 
   /** For a run that has ended. */

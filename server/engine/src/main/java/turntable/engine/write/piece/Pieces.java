@@ -1,5 +1,7 @@
 package turntable.engine.write.piece;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,18 +14,26 @@ import turntable.engine.write.lock.Places;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Address;
 
 /** Takes in the pieces that are sent to this node. */
 public final class Pieces {
+  /** Forgetting one costs a wait for a commit. */
+  private static final int MAX_LINES = 10_000;
+
   private final PieceContext context;
   private final GuestBatches guests;
   private final WarmUp warmUp;
 
   /** A lane is here only while it has work. */
   private final Map<Lane.Key, Lane> lanes = new ConcurrentHashMap<>();
+
+  /** A lane may close and open again while its last batch is still open at the partner. */
+  private final Cache<Lane.Key, Line> lines =
+      Caffeine.newBuilder().maximumSize(MAX_LINES).executor(Runnable::run).build();
 
   public Pieces(
       Services services,
@@ -60,10 +70,25 @@ public final class Pieces {
     }
     piece.forEachPlaces(Places::awaitEarlierThan);
     do {
-      lane = lanes.computeIfAbsent(key, _ -> new Lane(context, idle -> lanes.remove(key, idle)));
+      lane =
+          lanes.computeIfAbsent(
+              key,
+              _ ->
+                  new Lane(
+                      context, partner -> lineOf(key, partner), idle -> lanes.remove(key, idle)));
     } while (!lane.offer(piece));
     piece.forEachPlaces(Places::takeAll);
     return piece.reply();
+  }
+
+  private Line lineOf(Lane.Key key, Address partner) {
+    Line line = lines.getIfPresent(key);
+    if (line == null || !line.goesOnAt(partner)) {
+      boolean known = context.services().catalog().version() >= Partnership.LINES_SINCE;
+      line = new Line(known ? context.services().ids().next() : 0, partner);
+      lines.put(key, line);
+    }
+    return line;
   }
 
   /** A run without locks, on the piece's own thread, leaves its rows in the cache. */

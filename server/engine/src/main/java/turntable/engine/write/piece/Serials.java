@@ -209,6 +209,13 @@ final class Serials {
     }
   }
 
+  /** The result takes back all that has been taken since. */
+  Runnable checkpoint() {
+    Map<Supply, Integer> used = new HashMap<>(2);
+    supplies.values().forEach(supply -> used.put(supply, supply.used));
+    return () -> supplies.values().forEach(supply -> supply.used = used.getOrDefault(supply, 0));
+  }
+
   /** Leaves the last piece's values to the next. */
   void backToMark() {
     guessesFar = false;

@@ -10,12 +10,12 @@
  *   <li>Coming in: {@code Pieces} makes each request an {@code Arrival}.
  *   <li>Running: a {@code PieceRun} is one run of one piece. It has a {@code PieceTable} for each
  *       table, over the {@code BorrowedTable} of its batch's {@code Loan}. {@code Serials} guesses
- *       its sequence values.
+ *       its sequence values, and a {@code StepMemo} spares computing a step twice.
  *   <li>Committing: a {@code WholeBatch} or a {@code SlicedBatch} has the runs made, and {@code
  *       Commits} sends them, once {@code Foretelling} has given the proxies their answers.
  *   <li>Waiting: pieces that meet another's lock hold nothing, and join a {@code SharedWait}.
  *   <li>Two writers: the leader knows the other as its {@code Partner}, which runs its own steps as
- *       a {@code GuestBatch}.
+ *       a {@code GuestBatch} of a {@code GuestLine}.
  * </ul>
  *
  * <p>If a node fails or a table flips, the catalog rejects the commits, and the proxies send their

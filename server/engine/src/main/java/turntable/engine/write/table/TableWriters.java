@@ -229,9 +229,14 @@ public final class TableWriters {
     } else if (locks != null && locks.epoch() >= table.route().trustedSince()) {
       boolean redefined = locks.definedAt() != table.definedAt();
       boolean whole = true;
+      List<Long> batches =
+          locks.holdings().stream()
+              .filter(EngineProtocol.Holding::borrowed)
+              .map(EngineProtocol.Holding::transaction)
+              .toList();
       for (EngineProtocol.Holding holding : locks.holdings()) {
         List<StagedPart> parts = redefined ? outlasting(holding) : holding.parts();
-        whole &= parts.isEmpty() || regrant(writer, holding, parts, target.position());
+        whole &= parts.isEmpty() || regrant(writer, holding, parts, batches, target.position());
       }
       keepPlaces(writer, locks, redefined);
       if (whole) {
@@ -295,8 +300,13 @@ public final class TableWriters {
                 .readPoint(new long[] {writer.tableId()}, Services.catalogDeadline())));
   }
 
+  /** {@code batches} of pieces may have shared their locks. */
   private boolean regrant(
-      TableWriter writer, EngineProtocol.Holding holding, List<StagedPart> parts, long now) {
+      TableWriter writer,
+      EngineProtocol.Holding holding,
+      List<StagedPart> parts,
+      List<Long> batches,
+      long now) {
     OpenTransaction transaction = transactions.of(holding.transaction(), holding.caller());
     transaction.noteTakenOver();
     try {
@@ -304,6 +314,7 @@ public final class TableWriters {
       holder.noteKeptFor(holding.keptNanos());
       if (holding.borrowed()) {
         holder.borrow();
+        holder.borrowFrom(batches);
       }
       boolean granted = new Regrant(writer, holder, parts).grant(Waiting.NEVER);
       if (holding.lapsed()) {
