@@ -26,7 +26,7 @@ each copy can be disabled by itself.
 
 | Option | Verdict |
 | --- | --- |
-| Compile a simple `BEFORE` trigger into the write's plan | Not built. The general way is needed anyway. It remains open as a speed-up for `updated_at`. |
+| Compile a simple `BEFORE` trigger into the write's plan | Not built. The general way is needed anyway. Row triggers later became [steps of a piece](triggers-in-pieces.md). |
 | Have the writer report old and new rows, as for foreign keys | Not built. It serves only `AFTER` triggers. |
 | The proxy computes the changes, as for a write that calls functions | Chosen |
 

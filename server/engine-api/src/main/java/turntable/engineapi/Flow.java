@@ -2,10 +2,12 @@ package turntable.engineapi;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.type.RowShape;
 import turntable.sql.type.SqlType;
 
 /**
- * How a step of a piece takes part in a call of a stored function, whose variables are numbered.
+ * How a step of a piece takes part in a call of a stored function, or in a write with triggers.
+ * Their variables are numbered.
  *
  * @param start the variables' values, for the call's first step
  * @param inputs the variable for each of its first parameters
@@ -14,6 +16,9 @@ import turntable.sql.type.SqlType;
  *     which names an error for the proxy to raise
  * @param otherwise likewise, for a test that does not hold
  * @param guarded whether a handler may take its errors. The call then gives up.
+ * @param found the variable FOUND of its function. That for ROW_COUNT is the next.
+ * @param records the inputs that are made of other variables
+ * @param stage null unless it is a part of a write with triggers
  */
 public record Flow(
     byte @Nullable [] start,
@@ -22,17 +27,17 @@ public record Flow(
     Use use,
     int next,
     int otherwise,
-    boolean guarded) {
-  public static final int FOUND = 0;
-  public static final int ROW_COUNT = 1;
-
+    boolean guarded,
+    int found,
+    List<Whole> records,
+    @Nullable Stage stage) {
   /** The call has come to something that only the proxy's interpreter can do. */
   public static final int GIVE_UP = -1;
 
   public enum Use {
     VALUE,
     TEST,
-    /** It sets {@link #FOUND} and {@link #ROW_COUNT}. */
+    /** It sets FOUND and ROW_COUNT. */
     STATEMENT,
     /** As a statement, but it must have a row. */
     STRICT,
@@ -41,6 +46,8 @@ public record Flow(
   }
 
   public record Into(int variable, SqlType from, SqlType to) {}
+
+  public record Whole(int variable, RowShape shape, List<Integer> fields) {}
 
   /** Where a call failed: in a step, or with a negative {@code exit} after it. */
   public record Halt(int step, int exit, byte[] variables) {}

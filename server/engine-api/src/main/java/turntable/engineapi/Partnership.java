@@ -108,7 +108,7 @@ public final class Partnership {
   public record Passed(int step, byte[] rows) {}
 
   /** Where a step of a function leads, and the values of the variables that it sets. */
-  public record Left(int step, int leap, byte[] values) {}
+  public record Left(int step, int leap, List<Integer> variables, byte[] values) {}
 
   /** What a step gave its client, if anything, and the last values that it drew. */
   public record Output(int step, Piece.@Nullable Answer answer, List<Reply.LastValue> drawn) {}

@@ -43,12 +43,14 @@ public record Rebinding(Mirror mirror, SystemCatalog system)
               system,
               List.of());
       try {
-        new CachedPlan(
-                new StatementText.Plain(shape.text()),
-                Binder.bind(plannable, names, shape.parameters()),
-                names)
-            .sentParts()
-            .forEach(part -> bound.add(part.statement()));
+        CachedPlan plan = bind(shape, plannable, names);
+        plan.sentParts().forEach(part -> bound.add(part.statement()));
+        // In a piece it goes to its writer whole.
+        CachedPlan whole =
+            plan.firesTriggers() ? bind(shape, plannable, names.withoutTriggers()) : null;
+        if (whole != null && !whole.callsRoutines()) {
+          bound.add(whole.statement());
+        }
       } catch (SqlException notHere) {
         errors.add(notHere);
       }
@@ -57,5 +59,10 @@ public record Rebinding(Mirror mirror, SystemCatalog system)
       throw errors.getFirst();
     }
     return bound;
+  }
+
+  private static CachedPlan bind(KnownShape shape, Plannable tree, Names names) {
+    return new CachedPlan(
+        new StatementText.Plain(shape.text()), Binder.bind(tree, names, shape.parameters()), names);
   }
 }

@@ -4,18 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.Flow;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Stage;
 import turntable.metadata.Entries;
 import turntable.metadata.Premises;
 import turntable.proxy.dispatch.call.Invocation;
@@ -32,7 +36,8 @@ import turntable.proxy.planning.Planning;
 import turntable.proxy.routine.BareCall;
 import turntable.proxy.routine.CallSteps;
 import turntable.proxy.routine.RoutineRunner;
-import turntable.proxy.routine.Unfolding;
+import turntable.proxy.routine.UnfoldedCall;
+import turntable.proxy.routine.UnfoldedWrite;
 import turntable.proxy.session.Session;
 import turntable.sql.SqlException;
 import turntable.sql.bind.WriteSteps;
@@ -50,7 +55,12 @@ final class Blueprint {
       Piece.@Nullable Passing passing,
       boolean last,
       Map<Integer, Long> lastValues,
-      @Nullable Flow flow) {}
+      @Nullable Flow flow) {
+    /** Whether an earlier step has run the same statement, as a part of the same write. */
+    boolean repeats() {
+      return flow != null && flow.stage() != null && flow.stage().kind() != Stage.Kind.PROPOSE;
+    }
+  }
 
   private final Conditions conditions;
   private final Session session;
@@ -61,7 +71,7 @@ final class Blueprint {
   private final List<Step> steps = new ArrayList<>();
   private final SortedSet<Long> tableIds = new TreeSet<>();
 
-  /** The calls of stored functions, by their first steps. */
+  /** The calls of stored functions and the writes with triggers, by their first steps. */
   private final NavigableMap<Integer, CallSteps> calls = new TreeMap<>();
 
   private Blueprint(
@@ -119,9 +129,16 @@ final class Blueprint {
    * called.
    */
   @Nullable Premises premises() {
-    List<CachedPlan> all = new ArrayList<>(plans);
+    Set<CachedPlan> all = new LinkedHashSet<>(plans);
     steps.stream().filter(step -> step.flow() != null).forEach(step -> all.add(step.plan()));
-    Premises noted = EarlyPremises.of(all, tableIds(), entries, session);
+    Set<Long> ids = new LinkedHashSet<>(tableIds);
+    for (CallSteps call : calls.values()) {
+      all.addAll(call.consulted());
+      ids.addAll(call.functionIds());
+    }
+    Premises noted =
+        EarlyPremises.of(
+            List.copyOf(all), ids.stream().mapToLong(Long::longValue).toArray(), entries, session);
     return noted == null
             || (all.stream().allMatch(plan -> plan.sessionValues().calls().isEmpty())
                 && calls.values().stream().noneMatch(CallSteps::namesTypes))
@@ -188,29 +205,51 @@ final class Blueprint {
             .noneMatch(name -> name.found() != null && name.found().kind() == Entry.Kind.VIEW);
   }
 
-  private boolean addCall(BareCall query, List<@Nullable Object> own, Call call) {
+  /** For a call or a write with triggers. {@code kind} is the same for all that unfold alike. */
+  private boolean addUnfolded(long kind, Supplier<@Nullable CallSteps> unfold, Call call) {
     Courier courier = session.services().dispatcher().courier();
-    if (!courier.isWorthTrying(query.routine().id())) {
+    if (!courier.isWorthTrying(kind)) {
       return false;
     }
-    CallSteps body = Unfolding.of(routines, query, own);
+    CallSteps body = unfold.get();
     List<CallSteps.Step> parts = body == null ? List.of() : body.steps();
     boolean suited =
         steps.size() + parts.size() <= OnePiece.MAX_STATEMENTS
             && parts.stream().anyMatch(part -> changesRows(part.plan()));
-    courier.noteSuited(query.routine().id(), suited);
-    if (!suited) {
+    courier.noteSuited(kind, suited);
+    if (body == null || !suited || !body.consulted().stream().allMatch(this::isOnTables)) {
       return false;
     }
-    calls.put(steps.size(), requireNonNull(body));
+    int first = steps.size();
+    calls.put(first, body);
     for (CallSteps.Step part : parts) {
       List<Boolean> binary = part.flow().use() == Flow.Use.ANSWER ? call.binary() : List.of();
-      if (!isOnTables(part.plan())
-          || !addStep(part.plan(), part.arguments(), binary, null, true, part.flow())) {
+      if (part.repeats() >= 0) {
+        addStage(steps.get(first + part.repeats()), part.flow(), binary);
+      } else if (!isOnTables(part.plan())
+          || !addStep(
+              part.plan(), part.arguments(), binary, null, true, part.flow(), part.depth())) {
         return false;
       }
     }
     return true;
+  }
+
+  private void addStage(Step first, Flow flow, List<Boolean> binary) {
+    Invocation invocation =
+        binary.isEmpty()
+            ? first.invocation()
+            : engines.invocation(first.invocation().parameters(), binary, null);
+    steps.add(
+        new Step(
+            first.statement(),
+            first.plan(),
+            invocation,
+            first.checks(),
+            null,
+            true,
+            Map.of(),
+            flow));
   }
 
   private boolean add(CachedPlan plan, List<@Nullable Object> own, Call call) {
@@ -218,12 +257,17 @@ final class Blueprint {
       return false;
     }
     plans.add(plan);
+    if (plan.firesTriggers()) {
+      return addUnfolded(
+          plan.statement().shape(), () -> UnfoldedWrite.of(routines, plan, own, entries), call);
+    }
     BareCall function = plan.callsRoutines() && plan.steps().isEmpty() ? BareCall.in(plan) : null;
     if (function != null) {
-      return addCall(function, own, call);
+      return addUnfolded(
+          function.routine().id(), () -> UnfoldedCall.of(routines, function, own, entries), call);
     }
     if (plan.steps().isEmpty()) {
-      return addStep(plan, own, call.binary(), null, true, null);
+      return addStep(plan, own, call.binary(), null, true, null, 0);
     }
     if (!WriteSteps.fitInAPiece(plan.steps().stream().map(CachedPlan.Step::step).toList())) {
       return false;
@@ -238,7 +282,7 @@ final class Blueprint {
               step.touches(),
               step.width(),
               part.fields().stream().map(field -> field.type().plain()).toList());
-      if (!addStep(part, all, call.binary(), passing, i == plan.steps().size() - 1, null)) {
+      if (!addStep(part, all, call.binary(), passing, i == plan.steps().size() - 1, null, 0)) {
         return false;
       }
     }
@@ -251,7 +295,8 @@ final class Blueprint {
       List<Boolean> binary,
       Piece.@Nullable Passing passing,
       boolean last,
-      @Nullable Flow flow) {
+      @Nullable Flow flow,
+      int triggerDepth) {
     List<Piece.KeyCheck> checks = suits(plan) ? KeyChecks.of(plan, entries, session) : null;
     if (checks == null || (passing != null && !plan.sessionValues().calls().isEmpty())) {
       return false;
@@ -268,11 +313,7 @@ final class Blueprint {
     boolean plain = plan.sessionValues().calls().isEmpty();
     Map<Long, Long> standIns = plain ? Map.of() : LaterDraws.standIns(steps);
     List<@Nullable Object> all =
-        plain
-            ? arguments
-            : session
-                .drawn()
-                .asIfDrawn(standIns, () -> engines.withSessionValues(plan, entries, arguments));
+        plain ? arguments : withSessionValues(plan, arguments, standIns, triggerDepth);
     Map<Integer, Long> lastValues = LaterDraws.among(all, plan.sessionValues().calls(), standIns);
     if (lastValues == null) {
       return false;
@@ -288,6 +329,22 @@ final class Blueprint {
             lastValues,
             flow));
     return true;
+  }
+
+  private List<@Nullable Object> withSessionValues(
+      CachedPlan plan, List<@Nullable Object> own, Map<Long, Long> standIns, int triggerDepth) {
+    List<@Nullable Object> all = new ArrayList<>();
+    session
+        .host()
+        .nesting()
+        .atTriggerDepth(
+            triggerDepth,
+            () ->
+                all.addAll(
+                    session
+                        .drawn()
+                        .asIfDrawn(standIns, () -> engines.withSessionValues(plan, entries, own))));
+    return all;
   }
 
   private boolean suits(CachedPlan plan) {

@@ -26,6 +26,7 @@ import turntable.proxy.plan.Conditions;
 import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.routine.CallSteps;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.TransactionState;
@@ -34,11 +35,7 @@ import turntable.sql.SqlState;
 
 /** Commits one session's pieces, and keeps their answers until each statement's turn comes. */
 public final class OnePiece {
-  /**
-   * About as many as share one deadline, which a slow cluster would miss with a round trip for
-   * each. A longer transaction would hold up the short ones in its batch.
-   */
-  public static final int MAX_STATEMENTS = 150;
+  public static final int MAX_STATEMENTS = CallSteps.MAX_STEPS;
 
   /** A flip or a failure costs one or two. The ordinary path has more patience. */
   private static final int MAX_ATTEMPTS = 12;
@@ -115,7 +112,7 @@ public final class OnePiece {
   /** Any other lone write is committed by its writer as it is. */
   private boolean isSeveral(Planned statement) {
     CachedPlan plan = planning.current(statement);
-    if (!plan.steps().isEmpty() || statement.isQuery()) {
+    if (!plan.steps().isEmpty() || statement.isQuery() || plan.firesTriggers()) {
       return true;
     }
     List<KeySides.Side> sides = KeySides.of(plan, transaction.entries(), transaction);

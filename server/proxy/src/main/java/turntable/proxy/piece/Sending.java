@@ -1,5 +1,7 @@
 package turntable.proxy.piece;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,11 @@ final class Sending implements Runner {
       return;
     }
     Blueprint.Step step = steps.get(admitted.size());
+    if (step.repeats()) {
+      admit(
+          step, requireNonNull(delivery.callOf(step.plan().statement(), step.invocation(), false)));
+      return;
+    }
     try {
       engines
           .dispatch(
@@ -93,22 +100,26 @@ final class Sending implements Runner {
     }
   }
 
+  private void admit(Blueprint.Step step, Call call) {
+    admitted.add(
+        new Piece.Step(
+            call,
+            step.checks(),
+            step.passing(),
+            step.last(),
+            delivery.isAtPartner(step.plan().statement()),
+            step.lastValues(),
+            step.flow()));
+    goOn();
+  }
+
   @Override
   public Result run(Statement statement, Invocation invocation, ReadPoint assumed) {
     Blueprint.Step step = blueprint.steps().get(admitted.size());
     Call call = delivery.callOf(statement, invocation, resend);
     if (call != null
         && (delivery.engineFor(statement) == Engine.A || invocation.guard().admitsB(assumed))) {
-      admitted.add(
-          new Piece.Step(
-              call,
-              step.checks(),
-              step.passing(),
-              step.last(),
-              delivery.isAtPartner(statement),
-              step.lastValues(),
-              step.flow()));
-      goOn();
+      admit(step, call);
     }
     if (receipt instanceof Delivery.Answered(Reply.Ran ran, boolean _)) {
       if (step.statement() < ran.answers().size()) {

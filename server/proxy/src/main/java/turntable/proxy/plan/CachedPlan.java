@@ -82,6 +82,7 @@ public final class CachedPlan {
   private volatile @Nullable SteppedPlan stepped;
   private volatile @Nullable PiecedPlan pieced;
   private volatile @Nullable CachedPlan inProxy;
+  private volatile @Nullable CachedPlan withoutTriggers;
   private volatile @Nullable Set<Integer> lateParameters;
 
   /** Set before the plan is shared. */
@@ -335,6 +336,15 @@ public final class CachedPlan {
   /** Such a write also {@link #callsRoutines}. */
   public boolean firesTriggers() {
     return bound().program().fires() != null;
+  }
+
+  /** The write as it would be if its table had none, which is bound when first needed. */
+  public CachedPlan withoutTriggers(Supplier<CachedPlan> bind) {
+    CachedPlan plan = withoutTriggers;
+    if (plan == null) {
+      withoutTriggers = plan = bind.get();
+    }
+    return plan;
   }
 
   public PiecedPlan pieces(Division shared) {

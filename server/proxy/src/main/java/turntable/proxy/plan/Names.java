@@ -36,6 +36,7 @@ public final class Names implements Namespace {
   private final Set<Lookup> lookups = new LinkedHashSet<>();
   private @Nullable String database;
   private BooleanSupplier administrator = () -> false;
+  private boolean hidesTriggers;
 
   /** {@code aliases} are relations that go by another name for one statement. */
   public Names(Entries entries, Scope scope, SystemCatalog system, List<Relation> aliases) {
@@ -68,7 +69,13 @@ public final class Names implements Namespace {
             name,
             item.partition() == null ? item.rel().definition() : withKeys(item, schema),
             item.oid(),
-            scope.triggered(item));
+            hidesTriggers ? List.of() : scope.triggered(item));
+  }
+
+  /** Only for one who fires the triggers of what is bound in some other way. */
+  public Names withoutTriggers() {
+    hidesTriggers = true;
+    return this;
   }
 
   private Definition withKeys(Item partition, String schema) {

@@ -32,9 +32,12 @@ public final class EarlyPremises {
     return of(List.of(plan), tableIds, entries, session);
   }
 
-  /** For several plans of the session's present scope, and the tables whose keys they enforce. */
+  /**
+   * For several plans of the session's present scope, the tables whose keys they enforce, and the
+   * functions of their triggers.
+   */
   public static @Nullable Premises of(
-      List<CachedPlan> plans, long[] tableIds, Entries entries, Session session) {
+      List<CachedPlan> plans, long[] ids, Entries entries, Session session) {
     try {
       return Premises.of(
           entries,
@@ -49,7 +52,7 @@ public final class EarlyPremises {
                 throw Rights.denied("permission denied for a function of an index");
               }
             }
-            for (long id : tableIds) {
+            for (long id : ids) {
               var _ = noted.byId(id);
               // A key can get another timing, or be validated, with no change to its tables.
               if (entries.hasForeignKeys(id)) {

@@ -216,6 +216,18 @@ public final class Planning {
     return new Planned("", recipe, List.of(), bind(recipe, null));
   }
 
+  /** For a piece, whose other steps are the triggers. The plan must be the session's own. */
+  public CachedPlan withoutTriggers(CachedPlan write) {
+    return write.withoutTriggers(() -> {
+      String text = write.statement().text();
+      List<SqlType> types = write.parameters();
+      Names names =
+          session.names(transaction.entries(), List.of()).withoutTriggers().dependingOn(types);
+      return new CachedPlan(
+          new StatementText.Plain(text), Binder.bind(parse(text), names, types), names);
+    });
+  }
+
   /** A statement that is kept under a name, with its times and labels as they are read now. */
   public Planned toKeep(Planned statement, List<SqlType> declared) {
     return toKeep(statement, declared, false);

@@ -1,36 +1,75 @@
 package turntable.proxy.routine;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Flow;
+import turntable.engineapi.Stage;
 import turntable.engineapi.Values;
+import turntable.metadata.Entries;
 import turntable.proxy.plan.CachedPlan;
 import turntable.sql.SqlException;
-import turntable.sql.type.SqlType;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.RowsInStep;
+import turntable.sql.schema.Trigger;
 
-/** One call of a stored function as steps of a piece, which lead only forward. */
+/**
+ * One call of a stored function, or one write with its triggers, as steps of a piece. They lead
+ * only forward.
+ */
 public final class CallSteps {
-  /** {@code arguments} are what its variables hold when the call begins. */
-  public record Step(CachedPlan plan, List<@Nullable Object> arguments, Flow flow) {}
+  /**
+   * About as many as share one deadline, which a slow cluster would miss with a round trip for
+   * each. A longer transaction would hold up the short ones in its batch.
+   */
+  public static final int MAX_STEPS = 150;
+
+  /**
+   * One statement, or a stage of one.
+   *
+   * @param arguments what its variables hold when the call begins
+   * @param depth how many triggers it is inside
+   * @param repeats the index of an earlier stage of the same write, or -1
+   */
+  public record Step(
+      CachedPlan plan, List<@Nullable Object> arguments, Flow flow, int depth, int repeats) {}
+
+  /**
+   * Where a statement stands.
+   *
+   * @param place for the context of an error; empty outside any function
+   * @param found as in {@link Flow}
+   * @param triggers those that it is inside
+   */
+  record Site(Supplier<String> place, int found, List<Trigger> triggers) {}
+
+  /** A statement to run. {@code own} are the arguments of a client's, which has no inputs. */
+  record Work(
+      CachedPlan plan,
+      List<Variable> inputs,
+      List<Flow.Whole> records,
+      @Nullable List<@Nullable Object> own,
+      List<Flow.Into> into,
+      Flow.Use use,
+      Site site) {}
 
   /** {@code leads} has where it goes on, and where otherwise: each a step's index or an exit. */
   private record Node(
-      CachedPlan plan,
-      List<Variable> inputs,
-      List<Flow.Into> into,
-      Flow.Use use,
-      Supplier<String> place,
-      int[] leads,
-      boolean guarded) {}
+      Work work, @Nullable Stage stage, int repeats, int[] leads, boolean guarded) {}
 
   private static final int END = Integer.MAX_VALUE;
 
+  private final Entries entries;
   private final List<Variable> variables = new ArrayList<>();
+  private final Map<Variable, Integer> numbers = new HashMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Supplier<SqlException>> errors = new ArrayList<>(0);
+  private final List<CachedPlan> consulted = new ArrayList<>(0);
+  private final List<Long> functionIds = new ArrayList<>(0);
 
   /** The ways that lead to whatever is added next. */
   private List<IntConsumer> open = new ArrayList<>(List.of(_ -> {}));
@@ -38,54 +77,95 @@ public final class CallSteps {
   /** How many blocks with handlers are around it. */
   private int guards;
 
+  /** How many writes around it have used sequences for rows whose turn has not come. */
+  private int drawnAhead;
+
   private boolean namesTypes;
 
-  CallSteps(Variable found) {
-    variables.add(found);
-    variables.add(new Variable("row_count", SqlType.INT8, false, null));
-    rowCount().value = 0L;
+  CallSteps(Entries entries) {
+    this.entries = entries;
   }
 
-  Variable found() {
-    return variables.get(Flow.FOUND);
-  }
-
-  Variable rowCount() {
-    return variables.get(Flow.ROW_COUNT);
+  /** Those under which its triggers are found. */
+  Entries entries() {
+    return entries;
   }
 
   int numberOf(Variable variable) {
-    if (!variables.contains(variable)) {
-      variables.add(variable);
-    }
-    return variables.indexOf(variable);
+    return numbers.computeIfAbsent(
+        variable,
+        _ -> {
+          variables.add(variable);
+          return variables.size() - 1;
+        });
+  }
+
+  /** Gives new variables consecutive numbers, and returns the first. */
+  int number(List<Variable> block) {
+    int first = variables.size();
+    block.forEach(this::numberOf);
+    return first;
+  }
+
+  int size() {
+    return nodes.size();
   }
 
   boolean isReachable() {
     return !open.isEmpty();
   }
 
-  /** Returns the way that a test takes if it does not hold. */
-  List<IntConsumer> add(
-      CachedPlan plan,
-      List<Variable> inputs,
-      List<Flow.Into> into,
-      Flow.Use use,
-      Supplier<String> place) {
-    int[] leads = {END, END};
+  /** An error in a part counts only if the call gets there. */
+  void attempt(Runnable part) {
+    try {
+      if (isReachable()) {
+        part.run();
+      }
+    } catch (Slots.BeyondStepsException | SqlException _) {
+      giveUp();
+    }
+  }
+
+  /** Returns the way that a test takes if it does not hold. A way that is never led on gives up. */
+  List<IntConsumer> add(Work work, @Nullable Stage stage, int repeats) {
+    Slots.require(
+        nodes.size() <= MAX_STEPS
+            && (drawnAhead == 0 || repeats >= 0 || !usesSequences(work.plan())));
+    boolean ends = work.use() == Flow.Use.ANSWER;
+    int[] leads = {ends ? END : Flow.GIVE_UP, Flow.GIVE_UP};
     leadTo(nodes.size());
-    inputs.forEach(this::numberOf);
-    nodes.add(new Node(plan, inputs, into, use, place, leads, guards > 0));
-    if (use != Flow.Use.ANSWER) {
+    work.inputs().forEach(this::numberOf);
+    nodes.add(new Node(work, stage, repeats, leads, guards > 0));
+    if (!ends) {
       open.add(target -> leads[0] = target);
     }
     return List.of(target -> leads[1] = target);
   }
 
+  static boolean usesSequences(CachedPlan plan) {
+    return plan.hasEffects()
+        || plan.sessionValues().calls().stream()
+            .anyMatch(call -> Exprs.any(call, RowsInStep::isLastValue));
+  }
+
+  /** Its errors give up. */
   void guard(Runnable block) {
     guards++;
-    block.run();
-    guards--;
+    try {
+      block.run();
+    } finally {
+      guards--;
+    }
+  }
+
+  /** A failure, a draw or a currval in it would show that later rows already have their values. */
+  void afterEarlyDraws(Runnable block) {
+    drawnAhead++;
+    try {
+      guard(block);
+    } finally {
+      drawnAhead--;
+    }
   }
 
   void giveUp() {
@@ -122,22 +202,46 @@ public final class CallSteps {
     return namesTypes;
   }
 
+  void noteConsulted(CachedPlan plan) {
+    consulted.add(plan);
+  }
+
+  /** The plans that it rests on, though they are not those of its steps. */
+  public List<CachedPlan> consulted() {
+    return consulted;
+  }
+
+  void noteFunction(long id) {
+    functionIds.add(id);
+  }
+
+  /** Those of its triggers, which no plan names. */
+  public List<Long> functionIds() {
+    return functionIds;
+  }
+
   public List<Step> steps() {
     List<Step> steps = new ArrayList<>(nodes.size());
     for (Node node : nodes) {
       int index = steps.size();
+      Work work = node.work();
       steps.add(
           new Step(
-              node.plan(),
-              valuesOf(node.inputs()),
+              work.plan(),
+              work.own() != null ? work.own() : valuesOf(work.inputs()),
               new Flow(
                   index == 0 ? Values.encode(valuesOf(variables)) : null,
-                  node.inputs().stream().map(variables::indexOf).toList(),
-                  node.into(),
-                  node.use(),
+                  work.inputs().stream().map(this::numberOf).toList(),
+                  work.into(),
+                  work.use(),
                   leap(index, node.leads()[0]),
                   leap(index, node.leads()[1]),
-                  node.guarded())));
+                  node.guarded(),
+                  work.site().found(),
+                  work.records(),
+                  node.stage()),
+              work.site().triggers().size(),
+              node.repeats()));
     }
     return steps;
   }
@@ -146,7 +250,7 @@ public final class CallSteps {
     return to < 0 ? to : Math.min(to, nodes.size()) - from;
   }
 
-  private static List<@Nullable Object> valuesOf(List<Variable> variables) {
+  static List<@Nullable Object> valuesOf(List<Variable> variables) {
     List<@Nullable Object> values = new ArrayList<>(variables.size());
     variables.forEach(variable -> values.add(variable.value));
     return values;
@@ -155,7 +259,8 @@ public final class CallSteps {
   /** What the interpreter would have thrown, where the writer stopped with {@code failure}. */
   public SqlException errorAt(Flow.Halt halt, int firstStep, SqlException failure) {
     if (halt.exit() == 0) {
-      return Raising.inContext(failure, nodes.get(halt.step() - firstStep).place().get());
+      String place = nodes.get(halt.step() - firstStep).work().site().place().get();
+      return place.isEmpty() ? failure : Raising.inContext(failure, place);
     }
     List<@Nullable Object> values = Values.decode(halt.variables());
     for (int i = 0; i < values.size(); i++) {

@@ -23,6 +23,7 @@ import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Procedural.Line;
 import turntable.sql.syntax.Statement;
+import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -84,7 +85,11 @@ final class Interpreter {
         throw Raising.inContext(
             new SqlException(
                 SqlState.FUNCTION_EXECUTED_NO_RETURN,
-                "control reached end of function without RETURN"),
+                "control reached end of "
+                    + (PseudoType.isTrigger(call.routine().result())
+                        ? "trigger procedure"
+                        : "function")
+                    + " without RETURN"),
             name(call, session));
       }
     }

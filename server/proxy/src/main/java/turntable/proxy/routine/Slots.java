@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.type.RowShape;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -27,6 +30,15 @@ final class Slots {
   /** The records of no declared type, in the order in which they got their fields. */
   private final List<Variable> shaped = new ArrayList<>(0);
 
+  /** Those that stand for a trigger's OLD or NEW, in whose place a writer has put the row. */
+  private final Set<Variable> rows = new HashSet<>(0);
+
+  /** Those that no step may assign. */
+  private final Set<Variable> shared = new HashSet<>(0);
+
+  /** Those of them whose values are known now. */
+  private final Set<Variable> fixed = new HashSet<>(0);
+
   Slots(Locals frame) {
     this.frame = frame;
   }
@@ -43,6 +55,51 @@ final class Slots {
 
   static Variable unnamed(SqlType type) {
     return new Variable("", type, false, null);
+  }
+
+  /** Has a record stand for a row's columns. */
+  void bind(Variable record, List<Variable> columns, boolean assignable) {
+    records.put(record, new Fields(record.fields(), columns));
+    rows.add(record);
+    if (!assignable) {
+      shared.addAll(columns);
+    }
+  }
+
+  /** The variable keeps the value that it has. A record must be null. */
+  void fix(Variable variable) {
+    fixed.add(variable);
+  }
+
+  boolean isFixed(Variable variable) {
+    return fixed.contains(variable);
+  }
+
+  boolean mayAssign(Variable variable) {
+    return !fixed.contains(variable) && !shared.contains(variable);
+  }
+
+  /** As {@link #find}, for a step that only reads it. A trigger's rows may have any type. */
+  Variable read(List<String> name) {
+    Variable variable = frame.variable(name);
+    if (!rows.contains(variable) && !fixed.contains(variable)) {
+      return find(name);
+    }
+    if (variable.equals(frame.whole(name))) {
+      return variable;
+    }
+    int place = variable.placeOf(name.getLast());
+    if (rows.contains(variable)) {
+      return fieldsOf(variable).get(place);
+    }
+    Variable none = unnamed(variable.fields().types().get(place));
+    fix(none);
+    return none;
+  }
+
+  /** Null unless it is a trigger's whole row. */
+  @Nullable List<Variable> columnsOf(Variable variable) {
+    return rows.contains(variable) ? fieldsOf(variable) : null;
   }
 
   Variable find(List<String> name) {
@@ -69,6 +126,7 @@ final class Slots {
   }
 
   private List<Variable> fieldsOf(Variable record) {
+    require(!fixed.contains(record));
     RowShape shape = record.fields();
     return records
         .computeIfAbsent(

@@ -6,7 +6,6 @@ import static turntable.proxy.routine.Slots.require;
 import static turntable.proxy.routine.Slots.unnamed;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -21,14 +20,18 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.plan.RoutineCode.Meaning;
 import turntable.proxy.planning.Planned;
-import turntable.proxy.session.StatementContext;
+import turntable.proxy.session.StatementHost;
 import turntable.sql.SqlException;
 import turntable.sql.function.Casts;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.plan.RowsInStep;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Procedural;
@@ -40,10 +43,10 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * Turns one call of a stored function into steps that a writer can run by itself. Where the body
+ * Turns the body of a stored function into steps that a writer can run by itself. Where the body
  * does what no step can, the steps give up, and the {@link Interpreter} starts the call afresh.
  */
-public final class Unfolding {
+abstract sealed class Unfolding permits UnfoldedCall, UnfoldedTrigger {
   /** Converting between these needs nothing of a proxy's. */
   private static final Set<TypeKind> CONVERTIBLE =
       EnumSet.of(
@@ -54,108 +57,66 @@ public final class Unfolding {
           TypeKind.NUMERIC,
           TypeKind.FLOAT8,
           TypeKind.TEXT,
+          TypeKind.NAME,
           TypeKind.VARCHAR,
           TypeKind.UUID,
           TypeKind.DATE,
           TypeKind.TIMESTAMP,
           TypeKind.TIMESTAMPTZ);
 
-  private final RoutineRunner routines;
-  private final BareCall query;
-  private final RoutineCall call;
-  private final RoutineCode code;
-  private final Locals frame;
-  private final Meanings meanings;
-  private final CallSteps steps;
-  private final Slots slots;
+  private record Computation(CachedPlan plan, List<Variable> inputs) {}
 
-  /** What RETURN gives, or the one row of a set so far. */
-  private final List<Variable> results;
+  final RoutineRunner routines;
+  final RoutineCall call;
+  final RoutineCode code;
+  final Locals frame;
+  final Meanings meanings;
+  final CallSteps steps;
+  final Slots slots;
+  final Variable found;
+  private final Variable rowCount = unnamed(SqlType.INT8);
 
-  private final Variable hasRow = unnamed(SqlType.BOOL);
+  /** Of what is being unfolded. */
+  CallSteps.Site site;
 
-  /** For the context of an error in what is being unfolded. */
-  private Supplier<String> place = () -> "";
-
-  private Unfolding(RoutineRunner routines, BareCall query, @Nullable Object[] arguments) {
+  Unfolding(
+      RoutineRunner routines, RoutineCall call, @Nullable Object[] arguments, CallSteps steps) {
     this.routines = routines;
-    this.query = query;
-    this.call = query.routine();
+    this.call = call;
     this.code = routines.session.services().plans().codeOf(call);
     this.frame = new Locals(routines.session, call, code, arguments, 0);
     this.meanings = new Meanings(routines.session, routines.planning, code, frame);
     this.slots = new Slots(frame);
-    this.results =
-        (isVoid()
-                ? List.<SqlType>of()
-                : call.fields() == null ? List.of(call.result()) : call.fields().types())
-            .stream().map(Slots::unnamed).toList();
-    this.steps =
-        new CallSteps(
-            code.body() == null ? unnamed(SqlType.BOOL) : frame.variable(List.of("found")));
+    this.steps = steps;
+    this.found = code.body() == null ? unnamed(SqlType.BOOL) : frame.variable(List.of("found"));
+    rowCount.value = 0L;
+    this.site = new CallSteps.Site(() -> "", steps.number(List.of(found, rowCount)), List.of());
   }
 
-  /** Null if the function cannot run as steps. It may throw what the call would. */
-  public static @Nullable CallSteps of(
-      RoutineRunner routines, BareCall query, List<@Nullable Object> parameters) {
-    Routine routine = query.routine().routine();
-    if (!routine.isVolatile()
-        || routine.traits().securityDefiner()
-        || !routine.settings().isEmpty()
-        || !query.routine().types().stream().allMatch(Slots::isPlain)) {
-      return null;
-    }
-    @Nullable Object[] arguments =
-        RoutineRunner.argumentsOf(query.expr(), parameters, new StatementContext(routines.session));
-    if (routine.traits().strict() && Arrays.asList(arguments).contains(null)) {
-      return null;
-    }
-    Unfolding unfolding = new Unfolding(routines, query, arguments);
-    unfolding.attempt(unfolding::body);
-    return unfolding.steps;
+  /** Steps see the newest rows, and have their session's role and settings. */
+  static boolean runsAsItsCaller(Routine routine) {
+    return routine.isVolatile()
+        && !routine.traits().securityDefiner()
+        && routine.settings().isEmpty();
   }
 
-  /** An error in a statement counts only if the call gets there. */
-  private void attempt(Runnable part) {
-    try {
-      if (steps.isReachable()) {
-        part.run();
-      }
-    } catch (Slots.BeyondStepsException | SqlException _) {
-      steps.giveUp();
-    }
+  /** For RETURN in any of its forms. */
+  abstract void returns(Procedural statement);
+
+  /** The context of an error at this place in the body. */
+  abstract String contextAt(String place);
+
+  void moveTo(Supplier<String> place) {
+    site = new CallSteps.Site(() -> contextAt(place.get()), site.found(), site.triggers());
   }
 
-  private void body() {
-    Procedural.Body body = code.body();
-    if (body == null) {
-      statements(code.statements());
-    } else {
-      lines(List.of(body.block()));
-      attempt(() -> answer(frame.outputs()));
-    }
-  }
-
-  private void statements(List<Procedural.Sql> all) {
-    require(!all.isEmpty());
-    for (int i = 1; i <= all.size(); i++) {
-      int number = i;
-      place = () -> SqlBody.place(call, number);
-      var _ = add(all.get(i - 1), i == all.size() ? results : List.of(), Flow.Use.STATEMENT);
-    }
-    if (call.routine().returnsSet() && !isVoid()) {
-      copy(List.of(steps.found()), List.of(hasRow));
-    }
-    answer(results);
-  }
-
-  private void lines(List<Line> lines) {
-    Supplier<String> outer = place;
+  void lines(List<Line> lines) {
+    CallSteps.Site outer = site;
     for (Line line : lines) {
-      place = () -> Interpreter.place(call, line, routines.session);
-      attempt(() -> statement(line.statement()));
+      moveTo(() -> Interpreter.place(call, line, routines.session));
+      steps.attempt(() -> statement(line.statement()));
     }
-    place = outer;
+    site = outer;
   }
 
   private void statement(Procedural statement) {
@@ -164,15 +125,9 @@ public final class Unfolding {
       case Procedural.Choose choice -> choose(choice);
       case Procedural.Assign assign ->
           add(assign.value(), List.of(slots.find(assign.target())), Flow.Use.VALUE);
-      case Procedural.Return(var value) when value == null -> answer(frame.outputs());
-      case Procedural.Return(var value) -> {
-        require(isScalar());
-        var _ = add(requireNonNull(value), results, Flow.Use.VALUE);
-        answer(results);
-      }
+      case Procedural.Return _, Procedural.ReturnNext _, Procedural.ReturnQuery _ ->
+          returns(statement);
       case Procedural.Run run -> run(run);
-      case Procedural.ReturnNext(var value) -> returnNext(value);
-      case Procedural.ReturnQuery(var source) -> returnQuery(source);
       case Procedural.Perform(var sql) -> add(sql, List.of(), Flow.Use.STATEMENT);
       case Procedural.GetDiagnostics get -> get.items().forEach(this::diagnostic);
       case Procedural.Raise raise -> raise(raise);
@@ -200,42 +155,13 @@ public final class Unfolding {
             run.strict() ? Flow.Use.STRICT : Flow.Use.STATEMENT);
   }
 
-  private void returnNext(Procedural.@Nullable Sql value) {
-    giveUpAtSecondRow();
-    if (value == null) {
-      copy(frame.outputs(), results);
-    } else {
-      require(isScalar());
-      var _ = add(value, results, Flow.Use.VALUE);
-    }
-    set(hasRow, true);
-  }
-
-  private void set(Variable target, Object value) {
+  void set(Variable target, Object value) {
     Variable constant = unnamed(target.declared);
     constant.value = value;
     copy(List.of(constant), List.of(target));
   }
 
-  private void returnQuery(Procedural.Source source) {
-    require(
-        !source.dynamic()
-            && typesOf(results)
-                .equals(NestedRows.shapeOf(planOf(meanings.of(source.sql())).fields()).types()));
-    giveUpAtSecondRow();
-    var _ = add(source.sql(), results, Flow.Use.STATEMENT);
-    copy(List.of(steps.found()), List.of(hasRow));
-  }
-
-  private void giveUpAtSecondRow() {
-    require(!results.isEmpty());
-    List<IntConsumer> first =
-        add(select("$1", List.of(hasRow)), List.of(hasRow), List.of(), Flow.Use.TEST);
-    steps.giveUp();
-    steps.resume(first);
-  }
-
-  private void copy(List<Variable> from, List<Variable> to) {
+  void copy(List<Variable> from, List<Variable> to) {
     var _ = add(select(listOf(from), from), from, to, Flow.Use.VALUE);
   }
 
@@ -266,16 +192,14 @@ public final class Unfolding {
       steps.noteNamedType();
     }
     // Its own name still means an outer variable here.
-    Meaning initial = written.initial() == null ? null : meanings.of(written.initial());
-    List<Variable> inputs = initial == null ? List.of() : inputsOf(initial);
+    Computation initial = written.initial() == null ? null : valueOf(written.initial());
     Variable variable = frame.declare(written);
     require(!variable.notNull && (isPlain(variable.declared) || Value.isRecord(variable.declared)));
     if (variable.declared.named() != null) {
       steps.noteNamedType();
     }
     if (initial != null) {
-      countRowOf(initial);
-      var _ = add(planOf(initial), inputs, List.of(variable), Flow.Use.VALUE);
+      var _ = add(initial.plan(), initial.inputs(), List.of(variable), Flow.Use.VALUE);
     }
   }
 
@@ -283,8 +207,8 @@ public final class Unfolding {
     require(choice.operand() == null);
     List<IntConsumer> after = new ArrayList<>();
     for (Procedural.Branch branch : choice.branches()) {
-      attempt(() -> {
-        List<IntConsumer> otherwise = add(branch.condition(), List.of(), Flow.Use.TEST);
+      steps.attempt(() -> {
+        List<IntConsumer> otherwise = test(branch.condition());
         slots.inBranch(() -> lines(branch.body()));
         after.addAll(steps.suspend());
         steps.resume(otherwise);
@@ -300,7 +224,7 @@ public final class Unfolding {
 
   private void diagnostic(Procedural.Diagnostic wanted) {
     require(wanted.item().equals("row_count"));
-    copy(List.of(steps.rowCount()), List.of(slots.find(wanted.target())));
+    copy(List.of(rowCount), List.of(slots.find(wanted.target())));
   }
 
   /** The proxy words the error afterwards, when the call's rows are gone. */
@@ -310,7 +234,7 @@ public final class Unfolding {
             && raise.arguments().stream().allMatch(this::isHarmless)
             && raise.options().values().stream().allMatch(this::isHarmless));
     Locals.Level level = frame.level();
-    Supplier<String> here = place;
+    Supplier<String> here = site.place();
     Runnable assemble = slots.assembler();
     steps.raise(() ->
         frame.within(
@@ -333,60 +257,80 @@ public final class Unfolding {
     return value != null && BareCall.isHarmless(value);
   }
 
-  private void answer(List<Variable> unlessSet) {
-    boolean set = call.routine().returnsSet();
-    List<Variable> row = set ? results : unlessSet;
-    if (isVoid()) {
-      // On the wire, void is an empty text. A function in SQL returns NULL for it.
-      row = List.of(unnamed(SqlType.TEXT));
-      row.getFirst().value = code.body() == null ? null : "";
-    }
-    require(!row.isEmpty());
-    List<Integer> columns = query.columns();
-    List<Variable> shown = columns == null ? row : columns.stream().map(row::get).toList();
-    boolean whole = columns == null && row.size() > 1;
-    String list = whole ? "ROW(" + listOf(shown) + ")" : listOf(shown);
-    List<Variable> inputs = new ArrayList<>(shown);
-    if (set) {
-      inputs.add(hasRow);
-      list += " WHERE $" + inputs.size();
-    } else if (whole && code.body() == null) {
-      // Without a row the record itself is NULL, and not just its fields.
-      inputs.add(steps.found());
-      list = "CASE WHEN $" + inputs.size() + " THEN " + list + " END";
-    }
-    var _ = add(select(list, inputs), inputs, List.of(), Flow.Use.ANSWER);
-  }
-
-  private boolean isScalar() {
-    return call.fields() == null && !isVoid();
-  }
-
-  private boolean isVoid() {
-    return call.result().kind() == TypeKind.VOID;
-  }
-
-  private CachedPlan select(String rest, List<Variable> inputs) {
+  CachedPlan select(String rest, List<Variable> inputs) {
     return requireNonNull(
         routines.planning.plan(Planned.Recipe.of("SELECT " + rest, typesOf(inputs))).plan());
   }
 
-  private static String listOf(List<Variable> variables) {
+  static String listOf(List<Variable> variables) {
     return IntStream.rangeClosed(1, variables.size())
         .mapToObj(i -> "$" + i)
         .collect(Collectors.joining(", "));
   }
 
-  private static List<SqlType> typesOf(List<Variable> variables) {
+  static List<SqlType> typesOf(List<Variable> variables) {
     return variables.stream().map(variable -> variable.declared).toList();
   }
 
-  private List<IntConsumer> add(Procedural.Sql sql, List<Variable> into, Flow.Use use) {
-    Meaning meaning = meanings.of(sql);
-    if (use != Flow.Use.STATEMENT) {
-      countRowOf(meaning);
+  List<IntConsumer> add(Procedural.Sql sql, List<Variable> into, Flow.Use use) {
+    Computation step = use == Flow.Use.STATEMENT ? asWritten(meanings.of(sql)) : valueOf(sql);
+    return add(step.plan(), step.inputs(), into, use);
+  }
+
+  private Computation asWritten(Meaning meaning) {
+    return new Computation(planOf(meaning), inputsOf(meaning));
+  }
+
+  /** A writer cannot compute what needs the session, such as current_user, but can be given it. */
+  private Computation valueOf(Procedural.Sql expression) {
+    Meaning meaning = meanings.of(expression);
+    Variable known =
+        meaning.plan() != null && meaning.plan().needsProxy() ? knownValueOf(meaning) : null;
+    if (known != null) {
+      return new Computation(select("$1", List.of(known)), List.of(known));
     }
-    return add(planOf(meaning), inputsOf(meaning), into, use);
+    countRowOf(meaning);
+    return asWritten(meaning);
+  }
+
+  /** Returns the ways on which it does not hold. A branch that cannot be taken gets no steps. */
+  List<IntConsumer> test(Procedural.Sql condition) {
+    Variable known = knownValueOf(meanings.of(condition));
+    if (known == null || !known.declared.equals(SqlType.BOOL)) {
+      return add(condition, List.of(), Flow.Use.TEST);
+    }
+    return Boolean.TRUE.equals(known.value) ? List.of() : steps.suspend();
+  }
+
+  /** Null unless the expression depends on nothing that a step could change. */
+  private @Nullable Variable knownValueOf(Meaning expression) {
+    CachedPlan plan = expression.plan();
+    Expr value = plan == null ? null : Meanings.onlyValue(plan);
+    if (plan == null || value == null || meanings.countsRows(expression.tree(), plan)) {
+      return null;
+    }
+    List<Variable> inputs = inputsOf(expression);
+    if (!inputs.stream().allMatch(slots::isFixed)
+        || plan.callsRoutines()
+        || plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE
+        || Exprs.any(value, RowsInStep::isLastValue)
+        || (plan.needsProxy() && SessionValues.of(plan.bound()).calls().isEmpty())) {
+      return null;
+    }
+    steps.noteConsulted(plan);
+    if (plan.needsProxy()) {
+      steps.noteNamedType();
+    }
+    Variable known = unnamed(plan.fields().getFirst().type());
+    StatementHost host = routines.session.host();
+    host.nesting()
+        .atTriggerDepth(
+            site.triggers().size(),
+            () ->
+                known.value =
+                    Folding.evaluate(
+                        value, CallSteps.valuesOf(inputs), host.environment(steps.entries())));
+    return known;
   }
 
   /** A step that computes a value counts no rows, so it must be sure to have one. */
@@ -397,11 +341,11 @@ public final class Unfolding {
               && written.isOnlyList()
               && planOf(expression).bound().program()
                   instanceof Program.Read<Plan>(Plan.Project(Plan.Values _, _)));
-      set(steps.rowCount(), 1L);
+      set(rowCount, 1L);
     }
   }
 
-  private List<IntConsumer> add(
+  List<IntConsumer> add(
       CachedPlan plan, List<Variable> inputs, List<Variable> targets, Flow.Use use) {
     List<SqlType> columns = plan.fields().stream().map(field -> field.type()).toList();
     require(
@@ -412,12 +356,30 @@ public final class Unfolding {
     for (Variable target : targets) {
       SqlType from = columns.get(into.size());
       require(
-          isPlain(from)
+          slots.mayAssign(target)
+              && isPlain(from)
               && isPlain(target.declared)
               && (from.equals(target.declared) || converts(from, target.declared)));
       into.add(new Flow.Into(steps.numberOf(target), from, target.declared));
     }
-    return steps.add(plan, inputs, into, use, place);
+    List<Flow.Whole> records = new ArrayList<>(0);
+    for (Variable input : inputs) {
+      List<Variable> fields = slots.columnsOf(input);
+      if (fields != null) {
+        records.add(
+            new Flow.Whole(
+                steps.numberOf(input),
+                input.fields(),
+                fields.stream().map(steps::numberOf).toList()));
+      }
+    }
+    CallSteps.Work work = new CallSteps.Work(plan, inputs, records, null, into, use, site);
+    if (!plan.firesTriggers()) {
+      return steps.add(work, null, -1);
+    }
+    require(use != Flow.Use.TEST);
+    UnfoldedWrite.add(routines, steps, work);
+    return List.of();
   }
 
   /** Only PL/pgSQL converts by way of text. */
@@ -427,20 +389,24 @@ public final class Unfolding {
         && (code.body() != null || Casts.find(from, to, Casts.Context.ASSIGNMENT) != null);
   }
 
-  private static CachedPlan planOf(Meaning meaning) {
+  static CachedPlan planOf(Meaning meaning) {
     CachedPlan plan = meaning.plan();
     require(
         meaning.tree() instanceof Statement.Plannable
             && plan != null
             && plan.steps().isEmpty()
-            && !plan.needsProxy()
-            && !plan.callsRoutines()
-            && plan.sessionValues().calls().stream()
-                .noneMatch(each -> Exprs.any(each, Expr.Parameter.class::isInstance)));
+            && (plan.firesTriggers() || runsOnWriter(plan)));
     return requireNonNull(plan);
   }
 
-  private List<Variable> inputsOf(Meaning meaning) {
-    return meaning.rewritten().parameters().stream().map(slots::find).toList();
+  static boolean runsOnWriter(CachedPlan plan) {
+    return !plan.needsProxy()
+        && !plan.callsRoutines()
+        && plan.sessionValues().calls().stream()
+            .noneMatch(each -> Exprs.any(each, Expr.Parameter.class::isInstance));
+  }
+
+  List<Variable> inputsOf(Meaning meaning) {
+    return meaning.rewritten().parameters().stream().map(slots::read).toList();
   }
 }

@@ -89,7 +89,7 @@ public final class EventQueue {
     return rowsBefore;
   }
 
-  static boolean precedesKeys(Trigger trigger) {
+  public static boolean precedesKeys(Trigger trigger) {
     return trigger.forEachRow() && Texts.compare(trigger.name(), KEY_TRIGGERS) < 0;
   }
 

@@ -42,7 +42,11 @@ public record Firing(
 
   /** Those of a relation that are enabled for this session, in the order in which they fire. */
   Stream<Trigger> of(Item relation, Timing timing, Event event, boolean forEachRow) {
-    boolean replica = host.transaction().isReplica();
+    return of(relation, timing, event, forEachRow, host.transaction().isReplica());
+  }
+
+  public static Stream<Trigger> of(
+      Item relation, Timing timing, Event event, boolean forEachRow, boolean replica) {
     return relation.triggers().stream()
         .filter(each ->
             each.timing() == timing

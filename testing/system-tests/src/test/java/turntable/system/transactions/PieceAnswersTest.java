@@ -10,16 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
-import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 
@@ -109,6 +105,32 @@ class PieceAnswersTest {
       $$
       """;
 
+  private static final String TRIGGERS =
+      """
+      CREATE FUNCTION limited() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        IF NEW.cents % 17 = 0 THEN RETURN NULL; END IF;
+        NEW.cents := least(NEW.cents, 180);
+        RETURN NEW;
+      END $$;
+      CREATE FUNCTION kept() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        INSERT INTO history VALUES (coalesce(NEW.account, OLD.account), CASE TG_OP WHEN 'DELETE' THEN -1 ELSE NEW.cents END);
+        RETURN NULL;
+      END $$;
+      CREATE FUNCTION summed() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        IF NEW.cents = 11 THEN RAISE 'entry % is refused', NEW.id; END IF;
+        INSERT INTO totals AS t VALUES (2, NEW.account, NEW.cents)
+          ON CONFLICT (day, account) DO UPDATE SET cents = t.cents + excluded.cents;
+        RETURN NEW;
+      END $$;
+      CREATE TRIGGER limited BEFORE UPDATE OF cents ON accounts FOR EACH ROW EXECUTE FUNCTION limited();
+      CREATE TRIGGER limited BEFORE INSERT OR UPDATE ON totals FOR EACH ROW EXECUTE FUNCTION limited();
+      CREATE TRIGGER kept AFTER INSERT OR UPDATE OR DELETE ON totals FOR EACH ROW EXECUTE FUNCTION kept();
+      CREATE TRIGGER summed AFTER INSERT ON entries FOR EACH ROW WHEN (NEW.cents > 0) EXECUTE FUNCTION summed()
+      """;
+
   private static final List<String> CALLS =
       """
       SELECT * FROM pay(':K', :A, :B, :N)
@@ -168,31 +190,26 @@ class PieceAnswersTest {
 
   @Test
   void bothPathsAnswerAsPostgresDoes(@TempDir Path root) throws SQLException {
-    play(root, STATEMENTS, 5, TRANSACTIONS, TRANSACTIONS);
+    play(root, SCHEMA, STATEMENTS, 5, TRANSACTIONS, TRANSACTIONS);
   }
 
   @Test
   void soDoStoredFunctions(@TempDir Path root) throws SQLException {
-    play(root, CALLS, 2, TRANSACTIONS / 2, TRANSACTIONS / 2);
+    play(root, SCHEMA, CALLS, 2, TRANSACTIONS / 2, TRANSACTIONS / 2);
   }
 
-  private static void play(Path root, List<String> forms, int longest, int rounds, int leastPieces)
+  @Test
+  void soDoTriggers(@TempDir Path root) throws SQLException {
+    List<String> forms = Stream.concat(STATEMENTS.stream(), CALLS.stream()).toList();
+    play(root, SCHEMA + ";" + TRIGGERS, forms, 3, TRANSACTIONS / 2, TRANSACTIONS / 8);
+  }
+
+  private static void play(
+      Path root, String schema, List<String> forms, int longest, int rounds, int leastPieces)
       throws SQLException {
-    Map<String, Tap> taps = new ConcurrentHashMap<>();
     try (Postgres postgres = new Postgres();
-        EmbeddedCluster cluster =
-            new EmbeddedCluster(
-                root, (name, network) -> taps.compute(name, (_, _) -> new Tap(network)))) {
-      // With one node each, no piece has more than two writers.
-      List.of("engine-a-2", "engine-b-2").forEach(cluster::stop);
-      List<AtomicInteger> ran =
-          taps.values().stream()
-              .map(tap ->
-                  tap.countServed((message, reply) ->
-                      message instanceof Request request
-                          && request.work() instanceof Request.RunPiece
-                          && !(reply instanceof Reply.Again)))
-              .toList();
+        CountedPieces pieces = new CountedPieces(root)) {
+      EmbeddedCluster cluster = pieces.cluster();
       for (String mode : List.of("simple", "extended")) {
         Map<String, String> options = Map.of("preferQueryMode", mode);
         try (Connection oracle = postgres.endpoint().connect(options);
@@ -200,6 +217,7 @@ class PieceAnswersTest {
             Connection stepwise = cluster.endpoint().connect(options)) {
           compare(
               mode,
+              schema,
               oracle,
               whole,
               stepwise,
@@ -207,14 +225,13 @@ class PieceAnswersTest {
               (random, round) -> transaction(random, round, forms, longest));
         }
       }
-      assertThat(ran.stream().mapToInt(AtomicInteger::get).sum())
-          .as("transactions that ran as pieces")
-          .isGreaterThan(leastPieces);
+      assertThat(pieces.count()).as("transactions that ran as pieces").isGreaterThan(leastPieces);
     }
   }
 
   private static void compare(
       String mode,
+      String schema,
       Connection oracle,
       Connection whole,
       Connection stepwise,
@@ -226,7 +243,7 @@ class PieceAnswersTest {
             new Client(oracle, mode),
             new Client(whole, mode),
             new Client(stepwise, mode + "_steps"));
-    clients.forEach(client -> client.must(SCHEMA, FUNCTIONS));
+    clients.forEach(client -> client.must(schema, FUNCTIONS));
     Random random = new Random(mode.length());
     for (int round = 0; round < rounds; round++) {
       if (round % 20 == 19) {
@@ -282,8 +299,7 @@ class PieceAnswersTest {
   }
 
   /** Every result of the requests, or only the first error, as the driver then gives no more. */
-  private static List<String> answers(Connection connection, List<String> requests)
-      throws SQLException {
+  static List<String> answers(Connection connection, List<String> requests) throws SQLException {
     List<String> answers = new ArrayList<>();
     try (Statement statement = connection.createStatement()) {
       try {

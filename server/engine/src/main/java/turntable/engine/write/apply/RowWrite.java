@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
@@ -35,11 +36,17 @@ public final class RowWrite {
   private long inserts;
 
   private boolean nextInsertFailed;
+  private @Nullable Consumer<Proposal> takerOfUpdates;
 
   public RowWrite(WriteRun run, LockedRows rows) {
     this.run = run;
     this.layout = run.layout();
     this.rows = rows;
+  }
+
+  /** What ON CONFLICT DO UPDATE computes is then handed over, neither checked nor made. */
+  public void leaveUpdatesTo(Consumer<Proposal> taker) {
+    takerOfUpdates = taker;
   }
 
   /**
@@ -236,7 +243,9 @@ public final class RowWrite {
           "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
     Proposal update = run.resolve(query, stored, proposed);
-    if (update != null) {
+    if (update != null && takerOfUpdates != null) {
+      takerOfUpdates.accept(update);
+    } else if (update != null) {
       Constraints.check(run, List.of(update));
       modify(update);
     }

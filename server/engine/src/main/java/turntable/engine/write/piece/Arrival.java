@@ -3,7 +3,6 @@ package turntable.engine.write.piece;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -179,11 +178,16 @@ final class Arrival {
     return atPartner;
   }
 
-  /** Whether a step at the partner reads one of these variables. */
-  boolean isReadAtPartner(List<Integer> variables) {
+  /** Whether a step at the partner may read a variable that this one sets. */
+  boolean isReadAtPartner(int variable, Flow setter) {
     for (Piece.Step step : piece().steps()) {
       Flow flow = step.flow();
-      if (step.atPartner() && flow != null && !Collections.disjoint(flow.inputs(), variables)) {
+      // A stage reads the rows that its triggers have set, and none of another write's stages.
+      if (step.atPartner()
+          && flow != null
+          && (CallState.reads(flow, variable)
+              || (flow.stage() != null
+                  && (setter.stage() == null || CallState.assigns(setter, variable))))) {
         return true;
       }
     }

@@ -5,17 +5,23 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engineapi.Flow;
 import turntable.engineapi.Partnership;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Stage;
 import turntable.engineapi.Values;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Assignments;
 import turntable.sql.type.Environment;
 
-/** The variables of the stored function that a run of a piece is in, and where it goes on. */
+/**
+ * The variables of the stored function or the triggers that a run of a piece is in, and where it
+ * goes on.
+ */
 final class CallState {
   private List<@Nullable Object> variables = List.of();
 
@@ -38,10 +44,46 @@ final class CallState {
       variables = new ArrayList<>(Values.decode(flow.start()));
       unknown.clear();
     }
+    for (Flow.Whole record : flow.records()) {
+      variables.set(
+          record.variable(),
+          record.shape().row(record.fields().stream().map(variables::get).toArray()));
+    }
   }
 
   boolean knowsInputsOf(Flow flow) {
-    return unknown.isEmpty() || flow.inputs().stream().noneMatch(unknown::get);
+    return unknown.isEmpty()
+        || (flow.stage() == null && unknown.stream().noneMatch(variable -> reads(flow, variable)));
+  }
+
+  static boolean reads(Flow flow, int variable) {
+    return flow.inputs().contains(variable)
+        || flow.records().stream().anyMatch(record -> record.fields().contains(variable));
+  }
+
+  static boolean assigns(Flow flow, int variable) {
+    return flow.into().stream().anyMatch(into -> into.variable() == variable);
+  }
+
+  /** A copy of the variables, for a stage, which may read and set any. Otherwise it is empty. */
+  List<@Nullable Object> ofStage(Piece.Step entered) {
+    return stageOf(entered) == null ? List.of() : new ArrayList<>(variables);
+  }
+
+  /** {@code before} is from {@link #ofStage}. */
+  @SuppressWarnings("ReferenceEquality")
+  Map<Integer, @Nullable Object> changedSince(List<@Nullable Object> before) {
+    Map<Integer, @Nullable Object> changed = new TreeMap<>();
+    for (int i = 0; i < before.size(); i++) {
+      if (before.get(i) != variables.get(i)) {
+        changed.put(i, variables.get(i));
+      }
+    }
+    return changed;
+  }
+
+  void setAll(Map<Integer, @Nullable Object> values) {
+    values.forEach(this::set);
   }
 
   void addInputs(Flow flow, Map<Integer, @Nullable Object> parameters) {
@@ -54,48 +96,56 @@ final class CallState {
     return flow.use() == Flow.Use.STATEMENT || flow.use() == Flow.Use.STRICT;
   }
 
-  /** The variables that a step sets. */
-  static List<Integer> setBy(Flow flow) {
+  /** The variables that the step has set. {@code before} is from {@link #ofStage}. */
+  List<Integer> setBy(Flow flow, List<@Nullable Object> before) {
     List<Integer> set =
-        new ArrayList<>(counts(flow) ? List.of(Flow.FOUND, Flow.ROW_COUNT) : List.of());
+        new ArrayList<>(counts(flow) ? List.of(flow.found(), flow.found() + 1) : List.of());
     flow.into().forEach(into -> set.add(into.variable()));
+    set.addAll(changedSince(before).keySet());
     return set;
   }
 
   /** Goes on as most calls do: the step finds one row, and no test leads to an error. */
   void guess(Flow flow) {
     if (counts(flow)) {
-      setCount(1);
+      setCount(flow, 1);
     }
     flow.into().forEach(into -> unknown.set(into.variable()));
+    Stage stage = flow.stage();
+    if (stage != null) {
+      unknown.set(stage.rows().stream().reduce(stage.write(), Math::min), variables.size());
+    }
     leap = likelyLeap(flow);
   }
 
   private static int likelyLeap(Flow flow) {
-    return flow.use() == Flow.Use.TEST && flow.otherwise() >= 0 ? flow.otherwise() : flow.next();
+    return flow.stage() == null && flow.use() == Flow.Use.TEST && flow.otherwise() >= 0
+        ? flow.otherwise()
+        : flow.next();
   }
 
-  boolean leapsAsGuessed(Flow flow) {
-    return leap == likelyLeap(flow);
+  /** Whether a guess would do no harm. That of a stage leaves many variables unknown. */
+  boolean isAsGuessed(Flow flow) {
+    return flow.stage() == null && leap == likelyLeap(flow);
   }
 
   /** For the other writer, once the step has been left. */
-  Partnership.Left left(Flow flow) {
+  Partnership.Left left(List<Integer> set) {
     List<@Nullable Object> values = new ArrayList<>();
-    setBy(flow).forEach(variable -> values.add(variables.get(variable)));
-    return new Partnership.Left(step, leap, Values.encode(values));
+    set.forEach(variable -> values.add(variables.get(variable)));
+    return new Partnership.Left(step, leap, set, Values.encode(values));
   }
 
   /** For a step that the other writer has run. */
-  void leave(Flow flow, Partnership.Left left) {
+  void leave(Partnership.Left left) {
     Iterator<@Nullable Object> values = Values.decode(left.values()).iterator();
-    setBy(flow).forEach(variable -> set(variable, values.next()));
+    left.variables().forEach(variable -> set(variable, values.next()));
     leap = left.leap();
   }
 
-  private void setCount(long count) {
-    set(Flow.FOUND, count > 0);
-    set(Flow.ROW_COUNT, count);
+  private void setCount(Flow flow, long count) {
+    set(flow.found(), count > 0);
+    set(flow.found() + 1, count);
   }
 
   private void set(int variable, @Nullable Object value) {
@@ -114,17 +164,24 @@ final class CallState {
       throw new SqlException(SqlState.NO_DATA_FOUND, "query returned no rows");
     }
     if (counts(flow)) {
-      setCount(Math.max(changed, rows.size()));
+      setCount(flow, Math.max(changed, rows.size()));
     }
     for (int i = 0; i < flow.into().size(); i++) {
       Flow.Into into = flow.into().get(i);
       Object value = rows.isEmpty() ? null : rows.getFirst()[i];
       set(into.variable(), Assignments.convert(value, into.from(), into.to(), session));
     }
-    leap =
-        tests && (rows.isEmpty() || !Boolean.TRUE.equals(rows.getFirst()[0]))
-            ? flow.otherwise()
-            : flow.next();
+    goOn(flow, !tests || (!rows.isEmpty() && Boolean.TRUE.equals(rows.getFirst()[0])));
+  }
+
+  void goOn(Flow flow, boolean holds) {
+    leap = holds ? flow.next() : flow.otherwise();
+  }
+
+  /** Null unless the step, which has been entered, is a part of a write with triggers. */
+  @Nullable StagedWrite stageOf(Piece.Step entered) {
+    Stage stage = entered.flow() == null ? null : entered.flow().stage();
+    return stage == null ? null : new StagedWrite(stage, variables);
   }
 
   /** Call it once the step's foreign keys have been checked. */

@@ -29,13 +29,16 @@ final class Children {
     this.other = other;
   }
 
-  void note(long tableId, List<Piece.KeyCheck> checks, StepWrite write) {
+  void noteWritten(long tableId, StepWrite write) {
     if (write.effect().rowDelta() != write.effect().rows().size()) {
       unchecked.replaceAll(each ->
           each.tableId() == tableId ? new Child(tableId, each.check(), each.key(), 0) : each);
     }
-    for (int i = 0; i < write.keys().size(); i++) {
-      note(tableId, checks.get(i), write.keys().get(i));
+  }
+
+  void note(long tableId, List<Piece.KeyCheck> checks, List<KeyReport> reports) {
+    for (int i = 0; i < reports.size(); i++) {
+      note(tableId, checks.get(i), reports.get(i));
     }
   }
 

@@ -72,7 +72,7 @@ final class PieceRun implements Speculation {
   private final LongSet stamps = new LongArraySet();
 
   /** That of the step that is being computed. */
-  private StepMemo memo = new StepMemo(Map.of());
+  private StepMemo memo = new StepMemo(Map.of(), List.of());
 
   /** The last step that has run here. */
   private int lastRun = -1;
@@ -365,7 +365,7 @@ final class PieceRun implements Speculation {
     Flow flow = steps.get(index).flow();
     Partnership.Left left = flow == null ? null : other.leftBy(index);
     if (flow != null && left != null) {
-      call.leave(flow, left);
+      call.leave(left);
     } else if (flow != null && other.stopAt(position) == null) {
       // The leader is silent where the partner's guess does no harm.
       provisional |= !arrival.isAtPartner();
@@ -377,6 +377,9 @@ final class PieceRun implements Speculation {
     Piece.Step step = steps.get(index);
     Execution execution = arrival.step(index);
     lastRun = index;
+    Flow shared = arrival.piece().partner() == null ? null : step.flow();
+    List<@Nullable Object> before = shared == null ? List.of() : call.ofStage(step);
+    StagedWrite staged = call.stageOf(step);
     drawn = List.of();
     Piece.Answer answer = null;
     try {
@@ -386,30 +389,36 @@ final class PieceRun implements Speculation {
               StepResult result = resultOf(index, bound -> read(bound, read.query()));
               yield answer(execution, 0, result.rows(), read.query());
             }
+            case Program.Write<PlannedQuery> program when staged != null ->
+                runStage(step, staged, execution, program);
             case Program.Write<PlannedQuery> program -> {
-              StepWrite write = write(index, execution, program);
+              StepWrite write = write(step, execution, program, StepWrite.Proposer.WHOLE_STATEMENT);
+              children.note(execution.relation(program.target()).id(), step.checks(), write.keys());
               yield answer(execution, write.count(), write.returned(), program.returning());
             }
           };
     } finally {
       outputs.add(new Output(index, answer, drawn));
     }
-    if (step.flow() != null && isNews(step.flow())) {
-      other.tell(call.left(step.flow()));
+    if (shared != null) {
+      tell(shared, call.setBy(shared, before));
     }
   }
 
   /** Whatever the leader tells takes another turn, so it keeps what the partner does not need. */
-  private boolean isNews(Flow flow) {
-    return arrival.piece().partner() != null
-        && (arrival.isAtPartner()
-            || !call.leapsAsGuessed(flow)
-            || arrival.isReadAtPartner(CallState.setBy(flow)));
+  private void tell(Flow flow, List<Integer> set) {
+    List<Integer> needed =
+        arrival.isAtPartner()
+            ? set
+            : set.stream().filter(each -> arrival.isReadAtPartner(each, flow)).toList();
+    if (arrival.isAtPartner() || !needed.isEmpty() || !call.isAsGuessed(flow)) {
+      other.tell(call.left(needed));
+    }
   }
 
   private StepResult resultOf(int index, Function<Execution, StepResult> compute) {
     Map<Integer, ?> parameters = parametersOf(steps.get(index));
-    memo = new StepMemo(parameters);
+    memo = new StepMemo(parameters, call.ofStage(steps.get(index)));
     StepMemo last = arrival.memo(index);
     if (last != null) {
       Runnable takeBack = serials.checkpoint();
@@ -430,8 +439,38 @@ final class PieceRun implements Speculation {
 
   private static StepResult read(Execution execution, PlannedQuery query) {
     try (BatchStream rows = execution.open(query)) {
-      return new StepResult(Batches.drain(rows), null, 0);
+      return new StepResult(Batches.drain(rows), null, 0, Map.of());
     }
+  }
+
+  private Piece.@Nullable Answer runStage(
+      Piece.Step step,
+      StagedWrite staged,
+      Execution execution,
+      Program.Write<PlannedQuery> program) {
+    Flow flow = requireNonNull(step.flow());
+    switch (staged.stage().kind()) {
+      case PROPOSE -> {
+        var _ = write(step, execution, program, (run, rows, _) -> staged.proposeAll(run, rows));
+        call.goOn(flow, staged.holds());
+      }
+      case WRITE ->
+          call.goOn(flow, staged.note(write(step, execution, program, staged::proposeOne)));
+      case CHECK_KEYS -> {
+        PieceTable table = tables.get(execution.relation(program.target()).id());
+        children.note(
+            table.writer().tableId(),
+            step.checks(),
+            staged.keys(table.writer().layout(), table::find));
+        call.goOn(flow, true);
+      }
+      case TEST -> call.goOn(flow, staged.holds());
+      case END -> {
+        PlannedQuery returning = program.returning();
+        return answer(execution, staged.count(), staged.returned(returning), returning);
+      }
+    }
+    return null;
   }
 
   /** Those that earlier steps give. */
@@ -498,15 +537,20 @@ final class PieceRun implements Speculation {
         count, shown ? execution.answer(Batches.stream(rows), types) : Reply.Rows.NONE);
   }
 
-  private StepWrite write(int index, Execution execution, Program.Write<PlannedQuery> program) {
-    Piece.Step step = steps.get(index);
+  private StepWrite write(
+      Piece.Step step,
+      Execution execution,
+      Program.Write<PlannedQuery> program,
+      StepWrite.Proposer proposer) {
+    int index = position / 2;
     PieceTable table = tables.get(execution.relation(program.target()).id());
     tables.lock(
         position,
         table,
         null,
         program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
-    StepResult result = resultOf(index, bound -> compute(step, bound, table, firstStamp + index));
+    StepResult result = resultOf(index, bound -> compute(step, bound, table, proposer));
+    call.setAll(result.variables());
     StepWrite write = requireNonNull(result.write());
     stamps.add(result.stamp());
     written.addAll(write.effect().rows());
@@ -515,11 +559,16 @@ final class PieceRun implements Speculation {
     }
     write.effect().locks().forEach((key, mode) -> tables.lock(position, table, key, mode));
     table.add(write.effect(), write.operation(), step.call().shape());
-    children.note(table.writer().tableId(), step.checks(), write);
+    children.noteWritten(table.writer().tableId(), write);
     return write;
   }
 
-  private StepResult compute(Piece.Step step, Execution execution, PieceTable table, long stamp) {
+  private StepResult compute(
+      Piece.Step step, Execution execution, PieceTable table, StepWrite.Proposer proposer) {
+    long stamp = firstStamp + position / 2;
+    List<@Nullable Object> before = call.ofStage(step);
+    Program.Command command =
+        ((Program.Write<PlannedQuery>) execution.statement().program()).command();
     long id = table.writer().tableId();
     StepWrite write =
         StepWrite.of(
@@ -528,14 +577,22 @@ final class PieceRun implements Speculation {
             step,
             execution,
             table,
-            key -> memo.<@Nullable Row>look(this, run -> run.findForWrite(id, key)),
-            stamp);
-    return new StepResult(write.returned(), write, stamp);
+            key -> memo.<@Nullable Row>look(this, run -> run.findForWrite(id, key, command)),
+            stamp,
+            proposer);
+    return new StepResult(write.returned(), write, stamp, call.changedSince(before));
   }
 
-  private @Nullable Row findForWrite(long tableId, RowKey key) {
+  private @Nullable Row findForWrite(long tableId, RowKey key, Program.Command command) {
     Row row = tables.get(tableId).find(key);
-    metGuess |= row != null && !drawn.isEmpty() && key.values().stream().anyMatch(serials::isGuess);
+    boolean mayHaveDrawn = !drawn.isEmpty();
+    StagedWrite staged = call.stageOf(steps.get(position / 2));
+    if (staged != null) {
+      staged.requireOlderOccupant(row != null && stamps.contains(row.stamp()) ? row : null);
+      // An earlier stage or a trigger has computed the row.
+      mayHaveDrawn = command == Program.Command.INSERT;
+    }
+    metGuess |= row != null && mayHaveDrawn && key.values().stream().anyMatch(serials::isGuess);
     return row;
   }
 

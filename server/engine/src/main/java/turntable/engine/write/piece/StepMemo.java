@@ -24,13 +24,13 @@ final class StepMemo {
   private final List<Look> looks = new ArrayList<>(4);
   private @Nullable StepResult result;
 
-  StepMemo(Map<Integer, ?> given) {
-    parameters = given.isEmpty() ? NONE : encode(given);
+  StepMemo(Map<Integer, ?> given, List<@Nullable Object> variables) {
+    parameters = given.isEmpty() && variables.isEmpty() ? NONE : encode(given, variables);
   }
 
   /** Values that are equal in SQL, such as 1.0 and 1.00, may give different results. */
-  private static byte[] encode(Map<Integer, ?> given) {
-    List<@Nullable Object> all = new ArrayList<>();
+  private static byte[] encode(Map<Integer, ?> given, List<@Nullable Object> variables) {
+    List<@Nullable Object> all = new ArrayList<>(variables);
     new TreeMap<>(given)
         .forEach((index, value) -> {
           all.add(index.longValue());

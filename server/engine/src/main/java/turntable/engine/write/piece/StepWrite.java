@@ -35,6 +35,13 @@ record StepWrite(
     LockedRows.Effect effect,
     String operation,
     List<KeyReport> keys) {
+  /** Says which changes a step makes. */
+  interface Proposer {
+    Proposer WHOLE_STATEMENT = (run, _, _) -> run.proposals(run.open());
+
+    List<Proposal> propose(WriteRun run, LockedRows rows, RowWrite write);
+  }
+
   static StepWrite of(
       Services services,
       Job job,
@@ -42,7 +49,8 @@ record StepWrite(
       Execution execution,
       PieceTable table,
       Function<RowKey, @Nullable Row> finder,
-      long stamp) {
+      long stamp,
+      Proposer proposer) {
     Program.Write<PlannedQuery> program =
         (Program.Write<PlannedQuery>) execution.statement().program();
     if (program.changes().isReadSingly()
@@ -72,7 +80,7 @@ record StepWrite(
       RowWrite write = new RowWrite(run, rows);
       List<Proposal> proposals = List.of();
       try {
-        proposals = run.proposals(run.open());
+        proposals = proposer.propose(run, rows, write);
         if (proposals.size() > Changes.MAX_LISTED_ROWS) {
           throw AgainException.stepByStep();
         }

@@ -19,6 +19,7 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Stage;
 import turntable.net.Method;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -103,6 +104,11 @@ public final class Courier {
   /** Whether every engine can answer a piece that is rolled back, or lacks a parent. */
   public boolean carriesUndone() {
     return links.catalog().version() >= Piece.UNDONE_SINCE;
+  }
+
+  /** Whether every writer can run triggers as steps. */
+  public boolean carriesTriggers() {
+    return links.catalog().version() >= Stage.SINCE;
   }
 
   public boolean isWorthTrying(long shape) {
