@@ -72,3 +72,15 @@ The overlap's gain was not timed apart. That pipeline still takes two turns, sin
 
 Two things went wrong. A line first ended with its lane, which closes whenever its queue is empty, so a fifth of the pieces met their own lane's locks.
 And a batch that sent nothing did not wait for its partner either. Its pieces then used up their turns at the busy row sooner, and three clients went from 2.0 trips a commit to 2.8.
+
+## Untidy payments
+
+One run each of `payments.sh turntable piece:300:128`, with the whole cluster and its load on four cores of a busy machine. The later build also has triggers as steps and leased sequences.
+
+| 300 offered a second | Before | After |
+| --- | --- | --- |
+| Paid a second; median and p99 in ms | 13; most were never served | 296; 66 and 235 |
+| The same through 17 moves | 9 | 166; 3,037 and 4,248 |
+
+None was answered wrongly. **The target is not shown.** Only 5 of 9,417 pieces went on statement by statement, but 1,262 were overtaken and sent again.
+The cores were nearly full, and the stall through the moves was not traced.
