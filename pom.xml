@@ -27,6 +27,7 @@
     <module>server/proxy</module>
     <module>server/control</module>
     <module>server/iceberg</module>
+    <module>server/adoption</module>
     <module>server/cli</module>
     <module>testing/bench</module>
     <module>testing/demo</module>

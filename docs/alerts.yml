@@ -22,6 +22,11 @@ groups:
         for: 5m
         annotations:
           summary: A member has been taken out of the voters. Start it, or replace it. The catalog bears one fault less until then.
+      - alert: TurntableAdoptedTableError
+        expr: max(turntable_adopted_table_errors) > 0
+        for: 1m
+        annotations:
+          summary: An adopted table lacks changes that its source has. The view turntable.adopted says why.
       - alert: TurntableDiskFilling
         expr: turntable_disk_free_bytes / turntable_disk_size_bytes < 0.15
         for: 5m

@@ -65,6 +65,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Reading clients' Parquet files](decisions/parquet-import.md)
 - [One columnar reader for other programs' Parquet files](decisions/columnar-reader.md)
 - [Describing a table in a lake](decisions/lake-snapshots.md)
+- [Adopting a table in place](decisions/adoption.md)
 - [What a partition is](decisions/partitions.md)
 - [Passing a busy row on](decisions/passing-rows-on.md)
 - [Payments through flips](decisions/payments-through-flips.md)

@@ -66,6 +66,8 @@
               <goal>test-jar</goal>
             </goals>
             <configuration>
+              <!-- The lake's tests depend on it, even in a build that compiles none. -->
+              <skip>false</skip>
               <includes>
                 <include>**/Answers*</include>
                 <include>**/Budget*</include>

@@ -59,6 +59,11 @@
     </dependency>
     <dependency>
       <groupId>turntable</groupId>
+      <artifactId>adoption</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
       <artifactId>s3</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
-      <artifactId>parquet</artifactId>
+      <artifactId>lake</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

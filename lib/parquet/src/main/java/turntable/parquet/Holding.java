@@ -22,6 +22,10 @@ public final class Holding implements Host {
     host.checkCancelled();
   }
 
+  public long bytes() {
+    return held;
+  }
+
   /** Holds just this much from now on. */
   public void resize(long bytes) {
     reserve(bytes - held);

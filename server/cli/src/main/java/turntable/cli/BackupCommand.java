@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import turntable.adoption.References;
 import turntable.blob.BlobStore;
 import turntable.cli.backup.Backup;
 import turntable.cli.backup.BackupInfo;
@@ -108,6 +109,9 @@ final class BackupCommand implements Callable<Integer> {
           }
         });
     System.out.println(summary);
+    cluster
+        .withCatalog((_, catalog) -> References.ofBackup(catalog))
+        .ifPresent(System.out::println);
     return 0;
   }
 

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import turntable.adoption.LakeAccess;
 import turntable.blob.BlobRepair;
 import turntable.blob.BlobStore;
 import turntable.blob.ClaimedStore;
@@ -35,10 +36,11 @@ final class CheckCommand implements Callable<Integer> {
         .withCatalog((transport, catalog) -> {
           // Indexes are computed again, some of them in a zone.
           Entrance.takeZoneRules(catalog, Deadline.after(TimeLimits.STATEMENT));
-          try (BlobStore store = where.directory().openStore(transport, catalog)) {
+          try (BlobStore store = where.directory().openStore(transport, catalog);
+              LakeAccess lakes = where.directory().openLakes(catalog)) {
             boolean copiesSound =
                 blobs.isEmpty() ? checkBucket(store) : checkCopies(transport, catalog, blobs);
-            boolean sound = checkTables(catalog, store) && copiesSound;
+            boolean sound = checkTables(catalog, store, lakes) && copiesSound;
             System.out.println(sound ? "All is sound." : "The check failed.");
             return sound ? 0 : 1;
           }
@@ -86,8 +88,8 @@ final class CheckCommand implements Callable<Integer> {
     return copies.shortGroups() == 0 && narrow == 0;
   }
 
-  private static boolean checkTables(Catalog catalog, BlobStore store) {
-    TableCheck.Report tables = new TableCheck(catalog, store).checkAll();
+  private static boolean checkTables(Catalog catalog, BlobStore store, LakeAccess lakes) {
+    TableCheck.Report tables = new TableCheck(catalog, store, lakes).checkAll();
     System.out.printf(
         Locale.ROOT,
         "Tables: %,d, with %,d files and %,d stored rows.%n",

@@ -22,6 +22,7 @@ import turntable.net.RpcException;
       UpCommand.class,
       StatusCommand.class,
       MigrateCommand.class,
+      AdoptCommand.class,
       SubscriptionCommand.class,
       RestartCommand.class,
       NodeCommand.class,
@@ -38,7 +39,7 @@ import turntable.net.RpcException;
 public final class Main {
   /** Others, such as status and down, must work even where no native library loads. */
   private static final Set<String> NEED_NATIVE_LIBRARIES =
-      Set.of("up", "run", "check", "backup", "restore");
+      Set.of("up", "run", "adopt", "check", "backup", "restore");
 
   private Main() {}
 

@@ -188,7 +188,7 @@ public final class ControllerNode implements AutoCloseable {
             }));
   }
 
-  private boolean isActive() {
+  public boolean isActive() {
     return catalog.fleet().withRole(Member.Role.CONTROLLER).stream()
         .limit(1)
         .anyMatch(self::equals);

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Room;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
@@ -164,6 +166,20 @@ public final class Item {
 
   public boolean isUnlogged() {
     return decoded() instanceof Rel rel && rel.options().contains(Rel.UNLOGGED);
+  }
+
+  public boolean isFollowed() {
+    return decoded() instanceof Rel rel && rel.options().contains(Rel.FOLLOWED);
+  }
+
+  /** Call it before anything changes a table's rows, or how they are kept. */
+  public void requireNotFollowed() {
+    if (isFollowed()) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "cannot change table \"" + name() + "\" while it follows its source")
+          .with('H', "Run turntable adopt --take-over first.");
+    }
   }
 
   public boolean isMaterialized() {

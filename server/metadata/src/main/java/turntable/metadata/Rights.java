@@ -95,6 +95,20 @@ public record Rights(Entries entries, long roleId) {
             .requireOnRows(object, use.privilege());
       }
     }
+    requireWritable(uses);
+  }
+
+  /** No role writes a followed table, or locks its rows, which its source would not heed. */
+  private void requireWritable(List<BoundStatement.Use> uses) {
+    for (BoundStatement.Use use : uses) {
+      Privilege wanted = use.privilege();
+      boolean writes =
+          wanted == Privilege.INSERT || wanted == Privilege.UPDATE || wanted == Privilege.DELETE;
+      Item table = writes ? entries.byId(use.relationId()) : null;
+      if (table != null) {
+        table.requireNotFollowed();
+      }
+    }
   }
 
   /**

@@ -28,6 +28,15 @@ public record SharedFolder(Path root) implements ForeignStore {
     root = root.toAbsolutePath().normalize();
   }
 
+  /** The folder at a path or a URL, which may be one of another kind of store. */
+  public static SharedFolder at(String location) {
+    String name = SCHEME.matcher(location).replaceFirst("");
+    if (!name.startsWith("/") || name.startsWith("//") || name.indexOf(0) >= 0) {
+      throw new BlobException(Reason.DENIED, '"' + location + "\" is not at s3:// or file:///");
+    }
+    return new SharedFolder(Path.of(name));
+  }
+
   private Path pathOf(String location) {
     String name = SCHEME.matcher(location).replaceFirst("");
     if (name.startsWith("//")

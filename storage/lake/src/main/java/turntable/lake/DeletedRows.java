@@ -45,13 +45,15 @@ final class DeletedRows {
   private record Holder(int file, @Nullable Holder next) {}
 
   private final ForeignStore store;
+  private final LakeCache cache;
   private final Host memory;
   private final Map<DeleteFile, Integer> loaded = new HashMap<>();
   private final Map<List<Field>, Map<List<?>, Holder>> keys = new HashMap<>();
   private int nextNumber;
 
   /** What it reserves is the caller's to give back. */
-  DeletedRows(ForeignStore store, Host memory) {
+  DeletedRows(ForeignStore store, LakeCache cache, Host memory) {
+    this.cache = cache;
     this.store = store;
     this.memory = memory;
   }
@@ -76,6 +78,7 @@ final class DeletedRows {
         file.rows(),
         footer -> fields.stream().map(field -> required(field, footer)).toList(),
         selection,
+        cache,
         memory);
   }
 

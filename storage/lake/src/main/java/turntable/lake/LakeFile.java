@@ -19,7 +19,7 @@ public record LakeFile(
     Map<Integer, List<Fact>> facts,
     List<DeleteFile> deletes) {
   public LakeFile {
-    facts = Map.copyOf(facts);
+    facts = facts instanceof PackedFacts ? facts : Map.copyOf(facts);
     deletes = List.copyOf(deletes);
   }
 

@@ -2,6 +2,7 @@ package turntable.lake;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,24 +21,26 @@ import turntable.sql.SqlState;
 
 /** Scans a snapshot for one thread, in the order of its rows' ids. Closing it frees its memory. */
 public final class LakeReader implements AutoCloseable {
-  private final LakeSnapshot snapshot;
+  private final LakeCache cache;
   private final ForeignStore store;
   private final Host host;
   private final Holding keyMemory;
   private final DeletedRows deletedRows;
   private final boolean hasNames;
 
-  public LakeReader(LakeSnapshot snapshot, ForeignStore store, Host host) {
-    this.snapshot = snapshot;
+  /** {@code columns} are all those of the snapshot. */
+  public LakeReader(
+      Collection<LakeColumn> columns, ForeignStore store, LakeCache cache, Host host) {
+    this.cache = cache;
     this.store = store;
     this.host = host;
     keyMemory = new Holding(host);
-    deletedRows = new DeletedRows(store, keyMemory);
-    hasNames = snapshot.columns().stream().anyMatch(each -> !each.field().storedNames().isEmpty());
+    deletedRows = new DeletedRows(store, cache, keyMemory);
+    hasNames = columns.stream().anyMatch(each -> !each.field().storedNames().isEmpty());
   }
 
   /** Opens only the files that may match, one at a time. */
-  public BatchStream scan(LakeScan wanted) {
+  public BatchStream scan(LakeScan wanted, LakeSnapshot snapshot) {
     Iterator<LakeFile> files = snapshot.files().stream().filter(wanted::mayMatch).iterator();
     return new BatchStream() {
       private BatchStream current = () -> null;
@@ -62,13 +65,23 @@ public final class LakeReader implements AutoCloseable {
 
   /** Some positions of one file, for a query that divides a snapshot among threads. */
   public BatchStream scan(LakeScan wanted, LakeFile file, Span rows) {
+    return scan(wanted, file, rows, new BitSet(0));
+  }
+
+  /** The same, without the positions in {@code skipped}, which it may change. */
+  public BatchStream scan(LakeScan wanted, LakeFile file, Span rows, BitSet skipped) {
     host.checkCancelled();
     Holding memory = new Holding(host);
     NamedScan scan;
     try {
       memory.reserve(file.deletes().isEmpty() ? 0 : file.rows() / Byte.SIZE);
+      BitSet unwanted = deleted(file);
+      if (!skipped.isEmpty()) {
+        skipped.or(unwanted);
+        unwanted = skipped;
+      }
       Selection selection =
-          new Selection(wanted.narrow(file, rows), deleted(file), wanted.restrictions());
+          new Selection(wanted.narrow(file, rows), unwanted, wanted.restrictions());
       scan =
           open(
               file,
@@ -98,7 +111,9 @@ public final class LakeReader implements AutoCloseable {
 
   /** The positions that the file's deletes take away. They depend on nothing but {@code file}. */
   public BitSet deleted(LakeFile file) {
-    return file.deletes().isEmpty() ? new BitSet() : deletedRows.of(file, key -> keysOf(file, key));
+    return file.deletes().isEmpty()
+        ? new BitSet()
+        : cache.deleted(file, () -> deletedRows.of(file, key -> keysOf(file, key)));
   }
 
   private NamedScan keysOf(LakeFile file, List<Field> key) {
@@ -120,6 +135,7 @@ public final class LakeReader implements AutoCloseable {
           return outputs;
         },
         selection,
+        cache,
         host);
   }
 

@@ -1,8 +1,8 @@
 package turntable.lake;
 
 import java.util.List;
+import java.util.Map;
 import turntable.kernel.Restriction;
-import turntable.parquet.Bounds;
 import turntable.parquet.Span;
 
 /**
@@ -20,12 +20,14 @@ public record LakeScan(List<LakeColumn> columns, List<Restriction> restrictions)
 
   /** Whether the file's partition, bounds and row ids leave room for a wanted row. */
   public boolean mayMatch(LakeFile file) {
+    return allows(file.facts()) && narrow(file, Span.ALL).length() > 0;
+  }
+
+  /** Whether facts about some rows, by column id, leave room for a wanted one. */
+  public boolean allows(Map<Integer, List<Fact>> known) {
     for (Restriction restriction : restrictions) {
       LakeColumn column = columns.get(restriction.field());
-      List<Fact> facts =
-          column.equals(LakeColumn.ROW_ID)
-              ? List.of(new Fact.Within(new Bounds(file.idBase(), file.idBase() + file.rows() - 1)))
-              : file.factsOf(column.id());
+      List<Fact> facts = known.getOrDefault(column.id(), List.of());
       if (!facts.stream().allMatch(fact -> fact.allows(restriction, column.type()))) {
         return false;
       }

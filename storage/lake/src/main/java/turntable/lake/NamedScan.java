@@ -20,6 +20,7 @@ final class NamedScan implements BatchStream {
   private final long rows;
   private final Function<ParquetFile, List<Output>> outputs;
   private final Selection selection;
+  private final LakeCache cache;
   private final Holding memory;
   private @Nullable FileScan scan;
 
@@ -29,7 +30,9 @@ final class NamedScan implements BatchStream {
       long rows,
       Function<ParquetFile, List<Output>> outputs,
       Selection selection,
+      LakeCache cache,
       Host host) {
+    this.cache = cache;
     this.file = file;
     this.rows = rows;
     this.outputs = outputs;
@@ -44,7 +47,7 @@ final class NamedScan implements BatchStream {
 
   private FileScan opened() {
     if (scan == null) {
-      ParquetFile footer = ParquetFile.open(file, memory);
+      ParquetFile footer = cache.footer(file, memory);
       if (footer.rows() != rows) {
         throw Damage.of("it has " + footer.rows() + " rows, and its table says " + rows);
       }

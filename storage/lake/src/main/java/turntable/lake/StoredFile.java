@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import turntable.blob.BlobException;
 import turntable.blob.ForeignStore;
+import turntable.net.EagerThreads;
+import turntable.net.TimeLimits;
 import turntable.parquet.RangedFile;
 
 /** One state of a file in a store, as the Parquet reader asks for it. */
@@ -21,8 +23,10 @@ public record StoredFile(ForeignStore store, ForeignStore.Entry entry) implement
 
   @Override
   public void read(long position, byte[] into, int start, int length) {
+    long began = System.nanoTime();
     try {
       store.read(entry, position, into, start, length);
+      countAsWork(began);
     } catch (BlobException e) {
       throw FileErrors.of(e);
     }
@@ -39,6 +43,7 @@ public record StoredFile(ForeignStore store, ForeignStore.Entry entry) implement
       reads.forEach(Runnable::run);
       return;
     }
+    long began = System.nanoTime();
     reads.stream()
         .gather(
             Gatherers.mapConcurrent(
@@ -48,5 +53,14 @@ public record StoredFile(ForeignStore store, ForeignStore.Entry entry) implement
                   return true;
                 }))
         .forEach(_ -> {});
+    countAsWork(began);
+  }
+
+  /** A statement is not stalled while a sound store serves it. */
+  private void countAsWork(long since) {
+    if (store.isRemote()) {
+      EagerThreads.countAsWork(
+          Math.min(System.nanoTime() - since, TimeLimits.SOUND_STORAGE.toNanos()));
+    }
   }
 }

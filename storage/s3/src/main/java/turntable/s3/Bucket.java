@@ -36,7 +36,7 @@ public record Bucket(String endpoint, String region, String bucket, @Nullable St
     return new Bucket(endpoint, region, parts.group(1), parts.group(2));
   }
 
-  static void requireService(String endpoint, String region) {
+  public static void requireService(String endpoint, String region) {
     if (endpoint == null
         || !endpoint.matches(
             "(https://[A-Za-z0-9.-]+|http://(localhost|127(\\.[0-9]+){3}))(:[0-9]{1,5})?/?")) {

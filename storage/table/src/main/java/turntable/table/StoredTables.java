@@ -19,6 +19,7 @@ import turntable.sql.memory.MemoryAccount;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Definition;
 import turntable.table.cache.FileStore;
+import turntable.table.cache.ForeignStores;
 import turntable.table.cache.Preloader;
 import turntable.table.cache.RecentVersions;
 import turntable.table.cache.SharedCache;
@@ -90,12 +91,25 @@ public final class StoredTables implements Tables, AutoCloseable {
   private final Background compactions = new Background("compaction", 1, false);
 
   public StoredTables(Catalog catalog, BlobStore blobs, Settings settings) {
-    this(catalog, blobs, settings, System::nanoTime);
+    this(catalog, blobs, ForeignStores.NONE, settings);
+  }
+
+  public StoredTables(Catalog catalog, BlobStore blobs, ForeignStores lakes, Settings settings) {
+    this(catalog, blobs, lakes, settings, System::nanoTime);
   }
 
   StoredTables(Catalog catalog, BlobStore blobs, Settings settings, LongSupplier stopwatch) {
+    this(catalog, blobs, ForeignStores.NONE, settings, stopwatch);
+  }
+
+  private StoredTables(
+      Catalog catalog,
+      BlobStore blobs,
+      ForeignStores lakes,
+      Settings settings,
+      LongSupplier stopwatch) {
     this.settings = settings;
-    store = new FileStore(blobs, new SharedCache(settings.cacheBytes()), stopwatch);
+    store = new FileStore(blobs, lakes, new SharedCache(settings.cacheBytes()), stopwatch);
     history = new TableHistory(catalog, store);
     versions = new VersionCache(history, store.cache());
     upkeep = new Upkeep(history, store);

@@ -29,6 +29,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
+import turntable.table.cache.ForeignStores;
 import turntable.table.format.Checkpoint;
 
 /** One table in an in-process catalog and store. */
@@ -105,6 +106,17 @@ final class Fixture implements AutoCloseable {
 
   StoredTables node(StoredTables.Settings settings) {
     nodes.add(new StoredTables(catalog, blobs, settings, storeNanos::get));
+    return nodes.getLast();
+  }
+
+  /** One that reads adopted files too. */
+  StoredTables node(ForeignStores lakes) {
+    nodes.add(
+        new StoredTables(
+            catalog,
+            blobs,
+            lakes,
+            new StoredTables.Settings(256 << 20, 128, 1 << 20, Long.MAX_VALUE)));
     return nodes.getLast();
   }
 

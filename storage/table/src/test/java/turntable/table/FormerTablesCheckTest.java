@@ -9,8 +9,7 @@ import turntable.sql.type.SqlType;
 import turntable.table.upkeep.TableCheck;
 
 class FormerTablesCheckTest {
-  @Test
-  void aLostFileOfADroppedTableIsAProblemWhileThePastNeedsIt() {
+  private static List<String> problemsWithoutFiles(boolean dropped) {
     try (Fixture fixture = new Fixture(Fixture.table(List.of(1), SqlType.INT8))) {
       fixture.catalog.raiseVersion(fixture.catalog.version(), Fixture.soon()).join();
       StoredTables node = fixture.node();
@@ -19,16 +18,30 @@ class FormerTablesCheckTest {
           fixture.write(
               node, LongStream.range(0, 1000).mapToObj(key -> new Object[] {key, key, key})));
       node.flush(Fixture.TABLE, fixture.now().position());
-      fixture.drop();
+      if (dropped) {
+        fixture.drop();
+      }
       TableCheck check = new TableCheck(fixture.catalog, fixture.blobs);
       assertThat(check.checkAll().problems()).isEmpty();
 
       fixture.files().stream()
           .filter(name -> name.endsWith("parquet"))
           .forEach(fixture.blobs::delete);
-      assertThat(check.checkAll().problems())
-          .isNotEmpty()
-          .allMatch(problem -> problem.contains("only past versions"));
+      return check.checkAll().problems();
     }
+  }
+
+  @Test
+  void aLostFileOfADroppedTableIsAProblemWhileThePastNeedsIt() {
+    assertThat(problemsWithoutFiles(true))
+        .isNotEmpty()
+        .allMatch(problem -> problem.contains("only past versions"));
+  }
+
+  @Test
+  void aLostFileOfTheNewestVersionIsNotPutDownToThePast() {
+    assertThat(problemsWithoutFiles(false))
+        .isNotEmpty()
+        .noneMatch(problem -> problem.contains("only past versions"));
   }
 }

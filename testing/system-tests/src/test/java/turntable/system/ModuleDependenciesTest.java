@@ -20,6 +20,7 @@ class ModuleDependenciesTest {
       List.of(
           "demo",
           "cli",
+          "adoption",
           "iceberg",
           "control",
           "proxy",

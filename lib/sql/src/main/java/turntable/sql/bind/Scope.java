@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -12,6 +11,7 @@ import turntable.sql.function.Casts;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
@@ -30,8 +30,6 @@ record Scope(
     List<Range> ranges,
     Clause clause,
     @Nullable CommonTables tables) {
-  private static final Set<String> SYSTEM_COLUMNS =
-      Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
   static Scope root(Binding binding) {
     return new Scope(binding, null, new Block(), List.of(), Clause.FROM, null);
@@ -166,7 +164,7 @@ record Scope(
     if (whole != null) {
       return wholeRow(written, whole);
     }
-    if (SYSTEM_COLUMNS.contains(name)) {
+    if (Definition.SYSTEM_COLUMNS.contains(name)) {
       if (name.equals(RowVersions.NAME)) {
         binding.wantVersions();
       }
@@ -237,7 +235,7 @@ record Scope(
    * name must then not pass for that of another table, here or further out.
    */
   private boolean lacksSystemColumn(String name, @Nullable Field found) {
-    return SYSTEM_COLUMNS.contains(name)
+    return Definition.SYSTEM_COLUMNS.contains(name)
         && ranges.stream()
             .anyMatch(
                 range -> range.bare() && range.hasSystemColumns() && range.find(name, 0) == null)

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import turntable.sql.type.SqlType;
 
 /** The shape of a relation. Its expressions and queries are {@link StoredTree}s. */
 public sealed interface Definition {
+  /** No table's own column has one of these names. */
+  Set<String> SYSTEM_COLUMNS = Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
+
   /** Those of a table or of any view. */
   default List<TableColumn> columns() {
     return List.of();

@@ -89,6 +89,10 @@ public sealed interface StoredObject {
     public static final String UNLOGGED = "unlogged";
 
     public static final String UNPOPULATED = "unpopulated";
+
+    /** Its rows and columns are those of a source in a lake, and nothing else may change them. */
+    public static final String FOLLOWED = "followed";
+
     private static final String REGROUPED = "regrouped ";
 
     private static final String FORMER_ID = "former id ";

@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import turntable.adoption.LakeAccess;
 import turntable.blob.BlobStore;
 import turntable.blob.ReplicatedStore;
 import turntable.catalog.CatalogNode;
@@ -176,6 +177,14 @@ public record ClusterDirectory(Path root) {
   /** Which of the cluster's machines this is. Empty if all nodes run here. */
   public Optional<String> machine() throws IOException {
     return has(MACHINE) ? Optional.of(read(MACHINE)) : Optional.empty();
+  }
+
+  public LakeAccess openLakes(Catalog catalog) {
+    try {
+      return new LakeAccess(catalog, read(SECRET));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Credentials credentials() throws IOException {

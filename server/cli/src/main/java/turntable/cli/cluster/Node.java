@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
+import turntable.adoption.Cluster;
+import turntable.adoption.Follower;
 import turntable.blob.BlobNode;
 import turntable.blob.BlobStore;
 import turntable.blob.Refill;
@@ -264,19 +266,25 @@ public final class Node implements AutoCloseable {
                     new BackupPlaces(directory)::open));
         transport.serveBlocking(ControlProtocol.BACKUP, _ -> backup.progress());
         monitor.add(page -> Metrics.ofBackup(page, backup.progress()));
-        duties =
-            new Duties.OfController(
-                own(
-                    new ControllerNode(
-                        transport,
-                        catalog,
-                        store,
-                        member,
-                        cluster.database(),
-                        (role, database) ->
-                            access.connect(
-                                role, password, database, ConsoleAccess.FOR_SUBSCRIPTIONS),
-                        backup)));
+        ControllerNode controller =
+            own(
+                new ControllerNode(
+                    transport,
+                    catalog,
+                    store,
+                    member,
+                    cluster.database(),
+                    (role, database) ->
+                        access.connect(role, password, database, ConsoleAccess.FOR_SUBSCRIPTIONS),
+                    backup));
+        duties = new Duties.OfController(controller);
+        Follower follower =
+            own(
+                new Follower(
+                    transport,
+                    new Cluster(catalog, store, own(directory.openLakes(catalog))),
+                    controller::isActive));
+        monitor.add(page -> Metrics.ofLakes(page, follower));
         if (cluster.icebergPort() != null) {
           IcebergNode.Settings iceberg =
               new IcebergNode.Settings(
@@ -407,7 +415,10 @@ public final class Node implements AutoCloseable {
   private StoredTables tables(Catalog catalog, BlobStore store) {
     return own(
         new StoredTables(
-            catalog, store, StoredTables.Settings.defaults(tableCacheBytes(self.memoryMb()))));
+            catalog,
+            store,
+            own(directory.openLakes(catalog)),
+            StoredTables.Settings.defaults(tableCacheBytes(self.memoryMb()))));
   }
 
   /** Waits until a blob node has its files, or has stopped. Other nodes have none to wait for. */

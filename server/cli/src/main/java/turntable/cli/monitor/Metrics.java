@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import turntable.adoption.Follower;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Fleet;
@@ -131,6 +132,13 @@ public final class Metrics {
         "reason",
         batches.missed().entrySet().stream()
             .collect(Collectors.toMap(each -> label(each.getKey()), Map.Entry::getValue)));
+  }
+
+  public static void ofLakes(Exposition page, Follower follower) {
+    page.value(
+        "adopted_table_errors",
+        "Adopted tables that have stopped following, or whose source has changed since a take-over.",
+        follower.errors());
   }
 
   public static void ofEngine(Exposition page, EngineNode engine) {

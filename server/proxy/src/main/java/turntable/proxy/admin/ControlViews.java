@@ -59,6 +59,10 @@ public final class ControlViews {
         "subscriptions",
         "name text, database text, state text, tables_copied int8, tables int8, position text, lag_seconds float8, error text",
         entries -> subscriptions(entries, controller));
+    control.addForSession(
+        "adopted",
+        AdoptedView.COLUMNS,
+        (session, named) -> AdoptedView.rows(session, named, controller));
     views.addHistory(
         "moves",
         MoveHistory.COLUMNS,

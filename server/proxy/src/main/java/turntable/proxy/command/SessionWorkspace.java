@@ -370,6 +370,7 @@ public final class SessionWorkspace implements Workspace {
   @Override
   public void truncate(Item table) {
     transaction.modes().requireWritable("TRUNCATE TABLE");
+    table.requireNotFollowed();
     lock(table, LockMode.ACCESS_EXCLUSIVE, false);
     transaction
         .work()

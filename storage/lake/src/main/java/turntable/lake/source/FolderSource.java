@@ -47,7 +47,23 @@ public final class FolderSource {
   }
 
   public LakeSnapshot describe(LakeSnapshot previous) {
-    List<Found> files = find(previous);
+    return describe(list(), previous);
+  }
+
+  /** The data files that it has now, in order of name. */
+  public List<Entry> list() {
+    return FileErrors.naming(
+        folder,
+        () ->
+            store.list(folder).stream()
+                .filter(file -> HivePaths.isData(pathOf(file)) && file.size() > 0)
+                .sorted(Comparator.comparing(Entry::location))
+                .toList());
+  }
+
+  /** The folder as one {@link #list} found it. */
+  public LakeSnapshot describe(List<Entry> entries, LakeSnapshot previous) {
+    List<Found> files = find(entries, previous);
     if (files.isEmpty() && previous.columns().isEmpty()) {
       throw new SqlException(SqlState.IO_ERROR, "\"" + folder + "\" holds no Parquet file");
     }
@@ -80,15 +96,7 @@ public final class FolderSource {
     return file.location().substring(folder.length());
   }
 
-  private List<Found> find(LakeSnapshot previous) {
-    List<Entry> entries =
-        FileErrors.naming(
-            folder,
-            () ->
-                store.list(folder).stream()
-                    .filter(file -> HivePaths.isData(pathOf(file)) && file.size() > 0)
-                    .sorted(Comparator.comparing(Entry::location))
-                    .toList());
+  private List<Found> find(List<Entry> entries, LakeSnapshot previous) {
     Map<Entry, LakeFile> known =
         previous.files().stream().collect(toMap(LakeFile::entry, file -> file));
     Map<List<Field>, List<Field>> schemas = new ConcurrentHashMap<>();
@@ -100,7 +108,7 @@ public final class FolderSource {
               file == null
                   ? FileErrors.naming(entry.location(), () -> readFooter(entry, schemas))
                   : recall(file, previous.columns());
-          host.reserve(Succession.bytesOf(found.facts().size(), 0));
+          host.reserve(Succession.bytesOf(found.facts(), 0));
           return found;
         },
         host);

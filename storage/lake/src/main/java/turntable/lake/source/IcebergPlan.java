@@ -12,17 +12,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Scan;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -48,12 +50,15 @@ final class IcebergPlan {
       Listed file, String partition, Map<Integer, List<Fact>> facts, List<Listed> deletes) {}
 
   private final Map<Integer, Type> types;
+  private final UnaryOperator<Map<Integer, List<Fact>>> packing;
   private final Host host;
   private final Map<Integer, PartitionSpec> specs = new HashMap<>();
   private final Map<String, Listed> deletes = new HashMap<>();
 
   /** {@code types} are those of the columns that are not nested, by id. */
-  IcebergPlan(Map<Integer, Type> types, Host host) {
+  IcebergPlan(
+      Map<Integer, Type> types, UnaryOperator<Map<Integer, List<Fact>>> packing, Host host) {
+    this.packing = packing;
     this.types = types;
     this.host = host;
   }
@@ -62,20 +67,60 @@ final class IcebergPlan {
   List<Data> read(Table table, Snapshot snapshot) {
     List<ManifestFile> manifests = snapshot.allManifests(table.io());
     requireManifests(manifests, snapshot);
+    return read(table, manifests, table.newScan().useSnapshot(snapshot.snapshotId()));
+  }
+
+  /**
+   * Only the files that a snapshot has added. Null unless it has all its parent's manifests, and
+   * others whose files are all new, so that no delete applies to them.
+   */
+  @Nullable List<Data> readAppended(Table table, Snapshot snapshot, Snapshot parent) {
+    List<ManifestFile> added = new ArrayList<>(snapshot.allManifests(table.io()));
+    List<ManifestFile> earlier = parent.allManifests(table.io());
+    requireManifests(earlier, parent);
+    int all = added.size();
+    added.removeAll(Set.copyOf(earlier));
+    if (added.size() != all - earlier.size()
+        || !added.stream().allMatch(manifest -> onlyAdds(manifest, snapshot))) {
+      return null;
+    }
+    List<Data> files =
+        read(
+            table,
+            added,
+            table
+                .newIncrementalAppendScan()
+                .fromSnapshotExclusive(parent.snapshotId())
+                .toSnapshot(snapshot.snapshotId()));
+    return files.size() == added.stream().mapToLong(ManifestFile::addedFilesCount).sum()
+        ? files
+        : null;
+  }
+
+  private static boolean onlyAdds(ManifestFile manifest, Snapshot snapshot) {
+    return manifest.content() == ManifestContent.DATA
+        && manifest.addedFilesCount() != null
+        && !manifest.hasExistingFiles()
+        && !manifest.hasDeletedFiles()
+        && manifest.minSequenceNumber() == snapshot.sequenceNumber();
+  }
+
+  private <S extends Scan<S, FileScanTask, ?>> List<Data> read(
+      Table table, List<ManifestFile> manifests, S scan) {
     manifests.stream()
         .map(ManifestFile::partitionSpecId)
         .distinct()
         .flatMap(id -> requireNonNull(table.specs().get(id)).fields().stream())
         .forEach(part -> requireReadable(part, table));
-    TableScan scan = table.newScan().useSnapshot(snapshot.snapshotId()).includeColumnStats();
     List<Data> files = new ArrayList<>();
     try (ExecutorService threads =
             Executors.newFixedThreadPool(MANIFESTS_AT_ONCE, Thread.ofVirtual().factory());
-        CloseableIterable<FileScanTask> tasks = scan.planWith(threads).planFiles()) {
+        CloseableIterable<FileScanTask> tasks =
+            scan.includeColumnStats().planWith(threads).planFiles()) {
       for (FileScanTask task : tasks) {
         host.checkCancelled();
         Data file = dataOf(task);
-        host.reserve(Succession.bytesOf(file.facts().size(), file.deletes().size()));
+        host.reserve(Succession.bytesOf(file.facts(), file.deletes().size()));
         files.add(file);
       }
     } catch (IOException e) {
@@ -114,7 +159,9 @@ final class IcebergPlan {
     return new Data(
         listed(task.file()),
         spec.partitionToPath(task.file().partition()),
-        FileErrors.naming(task.file().location(), () -> IcebergFacts.of(task.file(), spec, types)),
+        packing.apply(
+            FileErrors.naming(
+                task.file().location(), () -> IcebergFacts.of(task.file(), spec, types))),
         task.deletes().stream()
             .map(file -> deletes.computeIfAbsent(file.location(), _ -> listed(file)))
             .toList());

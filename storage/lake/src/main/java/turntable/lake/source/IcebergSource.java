@@ -6,9 +6,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
@@ -27,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 import turntable.blob.ForeignStore.Entry;
 import turntable.lake.DeleteFile;
+import turntable.lake.Fact;
 import turntable.lake.FileErrors;
 import turntable.lake.LakeColumn;
 import turntable.lake.LakeFile;
 import turntable.lake.LakeSnapshot;
+import turntable.lake.PackedFacts;
 import turntable.lake.source.IcebergPlan.Listed;
 import turntable.parquet.Field;
 import turntable.parquet.Host;
@@ -45,6 +49,7 @@ public final class IcebergSource {
   private static final int NEWEST_FORMAT = 2;
 
   private final ForeignStore store;
+  private final UnaryOperator<Map<Integer, List<Fact>>> packing;
   private final Host host;
   private final String location;
   private final Table table;
@@ -52,6 +57,16 @@ public final class IcebergSource {
 
   /** For metadata that a catalog has sent. */
   public IcebergSource(TableMetadata metadata, ForeignStore store, Host host) {
+    this(metadata, store, UnaryOperator.identity(), host);
+  }
+
+  /** {@code packing} may turn each file's facts into {@link PackedFacts}, as it is found. */
+  public IcebergSource(
+      TableMetadata metadata,
+      ForeignStore store,
+      UnaryOperator<Map<Integer, List<Fact>>> packing,
+      Host host) {
+    this.packing = packing;
     this.store = store;
     this.host = host;
     location = String.valueOf(metadata.metadataFileLocation());
@@ -73,9 +88,12 @@ public final class IcebergSource {
   }
 
   public static IcebergSource ofFile(String location, ForeignStore store, Host host) {
+    return new IcebergSource(metadataIn(location, store, host), store, host);
+  }
+
+  public static TableMetadata metadataIn(String location, ForeignStore store, Host host) {
     MetadataFiles files = new MetadataFiles(store, host);
-    return new IcebergSource(
-        parsing(location, () -> TableMetadataParser.read(files, location)), store, host);
+    return parsing(location, () -> TableMetadataParser.read(files, location));
   }
 
   /** The library wraps our errors, and has many kinds of its own for what it cannot read. */
@@ -120,15 +138,43 @@ public final class IcebergSource {
         location, () -> describe(snapshot, SnapshotUtil.schemaFor(table, snapshotId), previous));
   }
 
+  /**
+   * Only the files that a snapshot has added to its parent's, at a cost that does not grow with the
+   * table. Null if it has done anything else, or its parent has expired.
+   */
+  public @Nullable LakeSnapshot describeAppended(long snapshotId, int schemaId, long nextRowId) {
+    Snapshot snapshot = table.snapshot(snapshotId);
+    Long parentId = snapshot == null ? null : snapshot.parentId();
+    Snapshot parent = parentId == null ? null : table.snapshot(parentId);
+    Schema schema = table.schemas().get(schemaId);
+    if (snapshot == null || parent == null || schema == null) {
+      return null;
+    }
+    LakeSnapshot none = new LakeSnapshot(0, List.of(), List.of(), nextRowId);
+    return parsing(
+            location,
+            () ->
+                Optional.ofNullable(planOf(schema).readAppended(table, snapshot, parent))
+                    .map(files -> describe(snapshotId, schema, files, none)))
+        .orElse(null);
+  }
+
+  private IcebergPlan planOf(Schema schema) {
+    return new IcebergPlan(scalarTypes(schema), packing, host);
+  }
+
   private LakeSnapshot describe(@Nullable Snapshot snapshot, Schema schema, LakeSnapshot previous) {
+    return snapshot == null
+        ? describe(0, schema, List.of(), previous)
+        : describe(snapshot.snapshotId(), schema, planOf(schema).read(table, snapshot), previous);
+  }
+
+  private LakeSnapshot describe(
+      long snapshotId, Schema schema, List<IcebergPlan.Data> files, LakeSnapshot previous) {
     List<LakeColumn> columns =
         schema.columns().stream()
             .map(column -> new LakeColumn(column.fieldId(), fields.of(column), column.isRequired()))
             .toList();
-    List<IcebergPlan.Data> files =
-        snapshot == null
-            ? List.of()
-            : new IcebergPlan(scalarTypes(schema), host).read(table, snapshot);
     Map<String, Entry> entries = entriesOf(files, previous);
     Function<Listed, Entry> entryOf = file -> requireNonNull(entries.get(file.location()));
     Map<Listed, DeleteFile> deletes = new HashMap<>();
@@ -142,7 +188,7 @@ public final class IcebergSource {
           data.facts(),
           data.deletes().stream().map(file -> deletes.computeIfAbsent(file, described)).toList());
     }
-    return next.finish(snapshot == null ? 0 : snapshot.snapshotId(), columns);
+    return next.finish(snapshotId, columns);
   }
 
   /**

@@ -15,6 +15,7 @@ import turntable.lake.Fact;
 import turntable.lake.LakeColumn;
 import turntable.lake.LakeFile;
 import turntable.lake.LakeSnapshot;
+import turntable.lake.PackedFacts;
 import turntable.parquet.Host;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -44,8 +45,12 @@ final class Succession {
   }
 
   /** What to reserve for a file, as soon as it is found. */
-  static long bytesOf(int facts, int deletes) {
-    return FILE_BYTES + (long) FACT_BYTES * facts + (long) Long.BYTES * deletes;
+  static long bytesOf(Map<?, ?> facts, int deletes) {
+    long known =
+        facts instanceof PackedFacts packed
+            ? packed.bytes().length
+            : (long) FACT_BYTES * facts.size();
+    return FILE_BYTES + known + (long) Long.BYTES * deletes;
   }
 
   /** Makes a request for each item, many at a time, and keeps their order. */

@@ -65,10 +65,27 @@ final class DeletesTest {
       java.run(LIVE);
       LakeSnapshot snapshot = LakeSnapshot.NONE;
       Map<Long, List<String>> past = new HashMap<>();
+      int appends = 0;
       for (int step = 1; step <= 18; step++) {
         evolve(step);
         commitSome();
-        snapshot = IcebergSource.ofFile(java.location(), store, new Budget()).describe(snapshot);
+        LakeSnapshot before = snapshot;
+        IcebergSource now = IcebergSource.ofFile(java.location(), store, new Budget());
+        snapshot = now.describe(before);
+        LakeSnapshot added =
+            now.describeAppended(snapshot.id(), java.table.schema().schemaId(), before.nextRowId());
+        // An append that also merges manifests is described whole.
+        boolean merged =
+            !"0".equals(java.table.currentSnapshot().summary().get("manifests-replaced"));
+        assertThat(added != null)
+            .isEqualTo(
+                step > 1 && !merged && java.table.currentSnapshot().operation().equals("append"));
+        if (added != null) {
+          appends++;
+          assertThat(snapshot.files().subList(before.files().size(), snapshot.files().size()))
+              .usingRecursiveComparison()
+              .isEqualTo(added.files());
+        }
         List<List<Object>> expected = liveRows(snapshot);
         assertThat(new Scans(store).rows(snapshot).stream().map(Answers::text).sorted().toList())
             .as("step %d", step)
@@ -79,6 +96,7 @@ final class DeletesTest {
           new Scans(store).assertAs(snapshot, expected);
         }
       }
+      assertThat(appends).isPositive();
       // This comes last, since the library then writes NULL as the partition of any new delete.
       java.table.updateSchema().deleteColumn("region").commit();
       IcebergSource source = IcebergSource.ofFile(java.location(), store, new Budget());

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import turntable.blob.ForeignStore;
 import turntable.kernel.Restriction;
+import turntable.lake.LakeCache;
 import turntable.lake.LakeColumn;
 import turntable.lake.LakeReader;
 import turntable.lake.LakeScan;
@@ -26,8 +27,8 @@ import turntable.sql.type.Types;
 record Scans(ForeignStore store) {
   List<List<Object>> rows(LakeSnapshot snapshot, LakeScan scan) {
     Budget budget = new Budget();
-    try (LakeReader reader = new LakeReader(snapshot, store, budget)) {
-      return Answers.of(reader.scan(scan));
+    try (LakeReader reader = new LakeReader(snapshot.columns(), store, LakeCache.NONE, budget)) {
+      return Answers.of(reader.scan(scan, snapshot));
     } finally {
       assertThat(budget.reserved).isZero();
     }

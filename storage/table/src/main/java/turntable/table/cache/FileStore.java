@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.net.EagerThreads;
 import turntable.net.TimeLimits;
+import turntable.sql.SqlException;
 import turntable.sql.memory.Futures;
 import turntable.table.format.Decompressors;
 import turntable.table.format.FileIndex;
@@ -58,6 +59,7 @@ public final class FileStore {
 
   private final BlobStore blobs;
   private final SharedCache cache;
+  private final ForeignFiles foreign;
   private final LongSupplier stopwatch;
   private final Decompressors decompressors = new Decompressors();
   private final Semaphore backgroundLoads = new Semaphore(BACKGROUND_LOADS);
@@ -77,6 +79,12 @@ public final class FileStore {
 
   /** {@code stopwatch} times the requests, and so decides how much each one fetches. */
   public FileStore(BlobStore blobs, SharedCache cache, LongSupplier stopwatch) {
+    this(blobs, ForeignStores.NONE, cache, stopwatch);
+  }
+
+  public FileStore(
+      BlobStore blobs, ForeignStores lakes, SharedCache cache, LongSupplier stopwatch) {
+    foreign = new ForeignFiles(this, lakes);
     this.stopwatch = stopwatch;
     this.blobs = blobs;
     this.cache = cache;
@@ -84,6 +92,10 @@ public final class FileStore {
 
   public SharedCache cache() {
     return cache;
+  }
+
+  public ForeignFiles foreign() {
+    return foreign;
   }
 
   public Decompressors decompressors() {
@@ -138,10 +150,15 @@ public final class FileStore {
   }
 
   public List<Segment> entries(Segment manifest) {
-    return manifest(manifest).entries();
+    return manifest.isForeign()
+        ? foreign.table(manifest).stored().manifests()
+        : manifest(manifest).entries();
   }
 
   public CachedManifest manifest(Segment manifest) {
+    if (manifest.isForeign()) {
+      throw SqlException.unsupported("this use of an adopted table");
+    }
     return manifest(
         manifest.file(),
         manifest.bytes(),
@@ -238,7 +255,7 @@ public final class FileStore {
 
     List<Segment> roots = new ArrayList<>();
     for (Layer layer : layers) {
-      if (layer instanceof Run run && range.overlaps(run.root())) {
+      if (layer instanceof Run run && !run.isForeign() && range.overlaps(run.root())) {
         roots.add(run.root());
       }
     }

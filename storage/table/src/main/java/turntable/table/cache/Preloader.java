@@ -28,6 +28,9 @@ public final class Preloader {
 
   public void load(Run run) {
     store.openRoot(run);
+    if (run.isForeign()) {
+      return;
+    }
     store.walk(
         run.root(),
         segment -> {

@@ -92,6 +92,9 @@ public final class Exporter {
         check.accept(table);
         Definition.Table definition = (Definition.Table) table.definition();
         List<Layer> layers = layersOf(log);
+        if (layers.stream().anyMatch(Layer::isForeign)) {
+          throw SqlException.unsupported("reading an adopted table through the Iceberg port");
+        }
         if (lease(log, runsAmong(layers))) {
           return new Attempt(log, new Schema(definition)).export(layers);
         }

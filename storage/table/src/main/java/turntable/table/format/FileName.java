@@ -21,14 +21,16 @@ public record FileName(long tableId, long position, long unique, Kind kind) {
     JSON,
     INDEX,
     /** The files that an export's reader may have. */
-    LISTING
+    LISTING,
+    /** Describes files that belong to somebody else. Clean-up never sees those themselves. */
+    FOREIGN
   }
 
   public static final String PREFIX = "tables/";
   private static final Pattern FORM =
       Pattern.compile(
           PREFIX
-              + "(\\p{XDigit}{16})/(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.(parquet|manifest|history|lease|avro|json|index|listing)");
+              + "(\\p{XDigit}{16})/(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.(parquet|manifest|history|lease|avro|json|index|listing|foreign)");
 
   public static @Nullable FileName parse(String name) {
     Matcher parts = FORM.matcher(name);

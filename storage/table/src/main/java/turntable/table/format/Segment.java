@@ -23,6 +23,10 @@ public record Segment(
     return height == 0;
   }
 
+  public boolean isForeign() {
+    return file.kind() == FileName.Kind.FOREIGN;
+  }
+
   /** A run's root goes into the catalog, where bytes are dear and there is no sibling to prune. */
   public Segment withoutBounds() {
     return new Segment(

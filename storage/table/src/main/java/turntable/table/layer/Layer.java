@@ -8,4 +8,8 @@ public sealed interface Layer permits MemoryLayer, Run {
   long rows();
 
   List<Integer> keyIds();
+
+  default boolean isForeign() {
+    return false;
+  }
 }

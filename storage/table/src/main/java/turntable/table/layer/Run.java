@@ -32,8 +32,17 @@ public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> inde
     this(keyIds, root, List.of());
   }
 
+  /**
+   * Whether its rows are in an adopted table's files. It is then the oldest layer, is never merged,
+   * and has a {@link turntable.table.format.ForeignTable} as its root.
+   */
+  @Override
+  public boolean isForeign() {
+    return root.isForeign();
+  }
+
   public boolean needsStoredIndexes() {
-    return rows() > MAX_UNINDEXED_ROWS;
+    return isForeign() || rows() > MAX_UNINDEXED_ROWS;
   }
 
   public @Nullable Index index(long fingerprint) {

@@ -77,7 +77,8 @@ public record KeyFetcher(FileStore store, Base base, Contents staged) {
   private long prefetch(List<Layer> layers, List<KeyRange> points, Projection projection) {
     Set<Page> cold = new LinkedHashSet<>();
     for (Layer layer : layers) {
-      if (LayerReader.requireKey(layer, projection.schema()) instanceof Run run) {
+      if (LayerReader.requireKey(layer, projection.schema()) instanceof Run run
+          && !run.isForeign()) {
         for (KeyRange point : points) {
           Segment segment =
               store.dataFiles(run.root(), point, Pruner.none(projection.schema())).get();

@@ -26,6 +26,10 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
       Chunk row =
           switch (requireKey(layers.get(i), projection.schema())) {
             case MemoryLayer memory -> memory.find(key, projection);
+            case Run run when run.isForeign() ->
+                point.overlaps(run.root())
+                    ? new ForeignLookUp(store, run, projection).find((Long) key[0])
+                    : null;
             case Run run -> find(run, point, i == layers.size() - 1);
           };
       if (row != null) {
@@ -69,14 +73,11 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
         case MemoryLayer memory -> cursors.add(memory.scan(ranges, projection));
         case Run run -> {
           if (ranges.hull().overlaps(run.root())) {
+            Pruner allowed = i == layers.size() - 1 ? pruner : Pruner.none(projection.schema());
             cursors.add(
-                new RunCursor(
-                    store,
-                    run,
-                    projection,
-                    ranges,
-                    i == layers.size() - 1 ? pruner : Pruner.none(projection.schema()),
-                    keep));
+                run.isForeign()
+                    ? new ForeignCursor(store, run, projection, ranges, allowed)
+                    : new RunCursor(store, run, projection, ranges, allowed, keep));
           }
         }
       }

@@ -41,6 +41,9 @@ public record ScanSize(FileStore store, Schema schema, List<Restriction> restric
   }
 
   private long in(Run run, KeyRange range, Pruner pruner, long enough) {
+    if (run.isForeign()) {
+      return new ForeignWalk(store, run, pruner).rowsIn(range, enough);
+    }
     Supplier<@Nullable Segment> files = store.dataFiles(run.root(), range, pruner);
     List<Segment> first = new ArrayList<>();
     long rows = 0;

@@ -2,8 +2,10 @@ package turntable.table.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
+import turntable.table.format.ForeignTable;
 import turntable.table.format.Segment;
 import turntable.table.layer.Layer;
 import turntable.table.layer.Run;
@@ -37,18 +39,10 @@ record Splitter(FileStore store, Pruner pruner) {
       return List.of(range);
     }
     LayerReader.requireKey(largest, pruner.schema());
-    List<Segment> level = List.of(largest.root());
-    while (!level.isEmpty() && !level.getFirst().isData() && level.size() < maxStreams) {
-      level =
-          level.stream()
-              .flatMap(manifest -> range.overlapping(store.entries(manifest)).stream())
-              .filter(pruner::mayMatch)
-              .toList();
-    }
     List<Object[]> starts =
-        level.size() <= MAX_OPENED_FILES && level.stream().allMatch(Segment::isData)
-            ? pageStarts(level, range)
-            : level.stream().map(segment -> range.order().key(segment.firstKey())).toList();
+        largest.isForeign()
+            ? foreignStarts(largest, range, maxStreams)
+            : starts(largest, range, maxStreams);
     int streams = Math.min(maxStreams, starts.size());
     List<KeyRange> parts = new ArrayList<>();
     KeyRange rest = range;
@@ -59,6 +53,29 @@ record Splitter(FileStore store, Pruner pruner) {
     }
     parts.add(rest);
     return parts;
+  }
+
+  /** The first stands for the start of the range. */
+  private List<Object[]> foreignStarts(Run run, KeyRange range, int maxStreams) {
+    return Stream.concat(
+            Stream.of(ForeignTable.FIRST_ROW_ID),
+            new ForeignWalk(store, run, pruner).cuts(range, maxStreams, MIN_SPLIT_ROWS).stream())
+        .map(id -> new Object[] {id})
+        .toList();
+  }
+
+  private List<Object[]> starts(Run run, KeyRange range, int maxStreams) {
+    List<Segment> level = List.of(run.root());
+    while (!level.isEmpty() && !level.getFirst().isData() && level.size() < maxStreams) {
+      level =
+          level.stream()
+              .flatMap(manifest -> range.overlapping(store.entries(manifest)).stream())
+              .filter(pruner::mayMatch)
+              .toList();
+    }
+    return level.size() <= MAX_OPENED_FILES && level.stream().allMatch(Segment::isData)
+        ? pageStarts(level, range)
+        : level.stream().map(segment -> range.order().key(segment.firstKey())).toList();
   }
 
   /** The first key of every so many pages. Only the first of them may lie outside the range. */

@@ -71,12 +71,28 @@ final class UniqueProbe {
   /** The primary keys of the rows that may have the values. */
   List<Object[]> candidates(Run run) {
     List<Object[]> keys = new ArrayList<>();
+    if (run.isForeign()) {
+      new LayerReader(store, projection, true)
+          .merge(List.of(run), KeyRanges.of(KeyRange.all(projection.order())), pruner)
+          .forEach(chunk -> probe(chunk, keys));
+      return keys;
+    }
     Supplier<@Nullable Segment> files =
         store.dataFiles(run.root(), KeyRange.all(projection.order()), pruner);
     for (Segment file = files.get(); file != null; file = files.get()) {
       probe(store.open(file), keys);
     }
     return keys;
+  }
+
+  private void probe(Chunk chunk, List<Object[]> keys) {
+    long wanted = hash(values.toArray());
+    index.keys(
+        projection.output(chunk),
+        (first, found) ->
+            IntStream.range(0, found.size())
+                .filter(row -> hash(Batches.row(found, row)) == wanted)
+                .forEach(row -> keys.add(projection.order().key(chunk, first + row))));
   }
 
   private void probe(DataFile file, List<Object[]> keys) {

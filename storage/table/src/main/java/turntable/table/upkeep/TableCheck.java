@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
+import turntable.blob.ForeignStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
@@ -22,11 +24,14 @@ import turntable.sql.schema.StoredObject;
 import turntable.table.TableHistory;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
+import turntable.table.cache.ForeignStores;
 import turntable.table.cache.SharedCache;
 import turntable.table.format.Checkpoint;
 import turntable.table.format.Edits;
 import turntable.table.format.FileIndex;
 import turntable.table.format.FileName;
+import turntable.table.format.ForeignManifest;
+import turntable.table.format.ForeignTable;
 import turntable.table.format.History;
 import turntable.table.format.IndexGuide;
 import turntable.table.format.KeyOrder;
@@ -50,20 +55,28 @@ public final class TableCheck {
   public record Report(int tables, long files, long rows, List<String> problems) {}
 
   private static final int TABLES_AT_ONCE = 8;
+  private static final int FOREIGN_FILES_AT_ONCE = 16;
   private static final int NAMES_AT_ONCE = 10_000;
   private static final long CACHE_BYTES = 16 << 20;
 
   private final Catalog catalog;
   private final BlobStore blobs;
+  private final ForeignStores lakes;
 
   public TableCheck(Catalog catalog, BlobStore blobs) {
+    this(catalog, blobs, ForeignStores.NONE);
+  }
+
+  public TableCheck(Catalog catalog, BlobStore blobs, ForeignStores lakes) {
+    this.lakes = lakes;
     this.catalog = catalog;
     this.blobs = blobs;
   }
 
   public Report checkAll() {
     TableHistory history =
-        new TableHistory(catalog, new FileStore(blobs, new SharedCache(CACHE_BYTES)));
+        new TableHistory(
+            catalog, new FileStore(blobs, lakes, new SharedCache(CACHE_BYTES), System::nanoTime));
     ReadPoint all = Transport.await(catalog.allTables(TableHistory.deadline()));
     long horizon = history.horizon();
     List<Report> tables =
@@ -151,14 +164,17 @@ public final class TableCheck {
             () -> each.commits(store).forEach(commit -> Edits.fromBytes(commit.change())));
       }
       // A file that the newest version shares with older ones must be met there first.
-      Set<Run> newest = new HashSet<>(reachable.runs());
-      newest.retainAll(
-          schema == null ? List.of() : Checkpoint.of(log).contents().with(log.tail()).layers());
+      List<Run> newest =
+          schema == null
+              ? List.of()
+              : Checkpoint.of(log).contents().with(log.tail()).layers().stream()
+                  .filter(Run.class::isInstance)
+                  .map(Run.class::cast)
+                  .toList();
       newest.forEach(run -> check(run, schema));
+      newest.stream().filter(Run::isForeign).forEach(this::checkForeignFiles);
       int ofNewest = problems.size();
-      reachable.runs().stream()
-          .filter(run -> !newest.contains(run))
-          .forEach(run -> check(run, schema));
+      reachable.runs().forEach(run -> check(run, schema));
       problems
           .subList(ofNewest, problems.size())
           .replaceAll(
@@ -171,6 +187,43 @@ public final class TableCheck {
           schema != null && run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
       check(run.root(), known);
       run.indexes().forEach(index -> check(run, index, known));
+    }
+
+    /**
+     * Only that they are still what was adopted, since reading a lake would take days. Those of
+     * past versions are the source's to expire.
+     */
+    private void checkForeignFiles(Run run) {
+      attempt(
+          "its adopted files",
+          () -> {
+            ForeignTable table = store.foreign().table(run.root()).stored();
+            ForeignStore lake = store.foreign().storeOf(table);
+            store
+                .foreign()
+                .manifests(table)
+                .flatMap(each ->
+                    Stream.concat(
+                        each.files().stream().map(ForeignManifest.Data::file),
+                        each.deletes().stream().map(ForeignManifest.Deletes::file)))
+                .gather(
+                    Gatherers.mapConcurrent(
+                        FOREIGN_FILES_AT_ONCE, file -> faultOf(file.entry(), lake)))
+                .flatMap(Optional::stream)
+                .distinct()
+                .forEach(fault -> problems.add("table " + tableId + ", " + fault));
+          });
+    }
+
+    private static Optional<String> faultOf(ForeignStore.Entry file, ForeignStore lake) {
+      try {
+        if (!lake.stat(file.location()).equals(file)) {
+          throw ForeignStore.changed();
+        }
+        return Optional.empty();
+      } catch (BlobException e) {
+        return Optional.of(file.location() + ": " + e.getMessage());
+      }
     }
 
     private void checkUniqueKeys(TableLog log, Schema schema) {
@@ -215,6 +268,14 @@ public final class TableCheck {
       attempt(
           segment.file(),
           () -> {
+            if (segment.isForeign()) {
+              if (segment.isData()) {
+                store.foreign().manifest(segment);
+              } else {
+                store.entries(segment).forEach(entry -> check(entry, schema));
+              }
+              return;
+            }
             if (!segment.isData()) {
               List<Segment> entries = store.entries(segment);
               expect(

@@ -132,7 +132,7 @@ public record Upkeep(TableHistory history, FileStore store) {
   }
 
   private static boolean isSmall(Layer layer) {
-    return layer instanceof MemoryLayer || layer.rows() <= SMALL_RUN_ROWS;
+    return layer instanceof MemoryLayer || (layer.rows() <= SMALL_RUN_ROWS && !layer.isForeign());
   }
 
   public static boolean needsCompaction(List<? extends Layer> layers) {

@@ -33,12 +33,13 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
   private static final int COPIES_OF_A_FILE = 4;
 
   /**
-   * How many of these layers, from the newest, should become one run. Rows in memory always must.
+   * How many of these layers, from the newest, should become one run. Rows in memory always must,
+   * and foreign files never do.
    */
   public static int countToMerge(List<? extends Layer> layers) {
     int count = 0;
     long above = 0;
-    for (int i = 0; i < layers.size(); i++) {
+    for (int i = 0; i < layers.size() && !layers.get(i).isForeign(); i++) {
       Layer layer = layers.get(i);
       if (layer instanceof MemoryLayer
           || (i > 0 && layer.rows() <= Math.max(TINY_ROWS, SIZE_RATIO * above))) {

@@ -17,6 +17,7 @@ import turntable.blob.ForeignStore;
 import turntable.blob.SharedFolder;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batches;
+import turntable.lake.LakeCache;
 import turntable.lake.LakeReader;
 import turntable.lake.LakeScan;
 import turntable.lake.LakeSnapshot;
@@ -47,8 +48,9 @@ final class ForeignTablesTest {
 
   private static List<Object[]> rows(
       LakeSnapshot snapshot, ForeignStore store, Restriction... restrictions) {
-    try (LakeReader reader = new LakeReader(snapshot, store, UNLIMITED)) {
-      return Batches.rows(reader.scan(new LakeScan(snapshot.columns(), List.of(restrictions))));
+    try (LakeReader reader = new LakeReader(snapshot.columns(), store, LakeCache.NONE, UNLIMITED)) {
+      return Batches.rows(
+          reader.scan(new LakeScan(snapshot.columns(), List.of(restrictions)), snapshot));
     }
   }
 

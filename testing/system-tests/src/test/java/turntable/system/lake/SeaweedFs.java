@@ -21,10 +21,17 @@ public final class SeaweedFs implements AutoCloseable {
   public static final S3Store.Key KEY =
       new S3Store.Key("test-key-id", "test-secret-" + UUID.randomUUID());
 
+  /** It comes after two ports for each of the four parts. */
+  private static final int CATALOG_PORT = 8;
+
   private final int port = FreePorts.block();
   private final Process process;
 
   public SeaweedFs(Path directory) throws IOException, InterruptedException {
+    this(directory, false);
+  }
+
+  private SeaweedFs(Path directory, boolean withCatalog) throws IOException, InterruptedException {
     Files.createDirectories(directory);
     Path identities =
         Files.writeString(
@@ -44,7 +51,7 @@ public final class SeaweedFs implements AutoCloseable {
                 "-master.telemetry=false",
                 "-master.peers=none",
                 "-s3.config=" + identities,
-                "-s3.port.iceberg=0",
+                "-s3.port.iceberg=" + (withCatalog ? port + CATALOG_PORT : 0),
                 "-volume.max=32"));
     int next = port;
     for (String part : List.of("s3", "master", "volume", "filer")) {
@@ -68,6 +75,26 @@ public final class SeaweedFs implements AutoCloseable {
         Thread.sleep(100);
       }
     }
+  }
+
+  /** It also serves an Iceberg REST catalog, whose tables are in the bucket "warehouse". */
+  static SeaweedFs withCatalog(Path directory) throws IOException, InterruptedException {
+    SeaweedFs server = new SeaweedFs(directory, true);
+    Shell.run(
+            Map.of(),
+            List.of(
+                "sh",
+                "-c",
+                "echo s3tables.bucket -create -name warehouse -account admin | \"$0\" shell -master=127.0.0.1:$1.$2",
+                Installed.program("weed"),
+                String.valueOf(server.port + 2),
+                String.valueOf(server.port + 3)))
+        .checked();
+    return server;
+  }
+
+  String catalog() {
+    return "http://127.0.0.1:" + (port + CATALOG_PORT);
   }
 
   private static boolean works(S3Store store) {

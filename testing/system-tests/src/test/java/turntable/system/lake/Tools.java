@@ -19,7 +19,11 @@ final class Tools {
   }
 
   static Reader pyIceberg(Map<String, String> environment) throws IOException {
-    return new Reader(environment, List.of(Installed.program("python"), script("reader.py")));
+    return python("reader.py", environment);
+  }
+
+  static Reader python(String name, Map<String, String> environment) throws IOException {
+    return new Reader(environment, List.of(Installed.program("python"), script(name)));
   }
 
   static Reader spark(Map<String, String> environment) throws IOException {

@@ -365,6 +365,11 @@ public final class Editor {
       // It would come first on the session's search path.
       workspace.session().requireUnconfined("create temporary table");
     }
+    if (made instanceof StoredObject.Index index) {
+      requireNotFollowed(index.tableId());
+    } else if (made instanceof StoredObject.ForeignKey key) {
+      requireNotFollowed(key.child().tableId());
+    }
     StoredObject object =
         made instanceof StoredObject.Index index
             ? index.numbered(
@@ -382,6 +387,10 @@ public final class Editor {
             ClusterSettings.defaultEngine(entries())));
     Claims.make(get(id), this);
     return get(id);
+  }
+
+  private void requireNotFollowed(long tableId) {
+    Stream.ofNullable(entries().byId(tableId)).forEach(Item::requireNotFollowed);
   }
 
   public Item replace(Item item, StoredObject object) {
@@ -414,6 +423,9 @@ public final class Editor {
   public Item replaceUnlocked(Item item, Entry.Name name, StoredObject object) {
     requireLocksUntouched(item, name, object);
     if (item.kind() == Entry.Kind.TABLE && object instanceof StoredObject.Rel rel) {
+      if (!rel.definition().equals(item.table()) || !rel.triggers().equals(item.triggers())) {
+        item.requireNotFollowed();
+      }
       LockMode needed = TableChanges.needs(item.table(), (Definition.Table) rel.definition());
       if (needed != null && !leavesWriters(item, object)) {
         workspace.lock(item, needed, false);

@@ -121,7 +121,7 @@ public final class Columns {
 
   public void drop(DropColumn drop) {
     TableColumn column = TableDraft.of(editor, table()).findColumn(drop.column());
-    if (column == null && TableDraft.SYSTEM_COLUMNS.contains(drop.column())) {
+    if (column == null && Definition.SYSTEM_COLUMNS.contains(drop.column())) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot drop system column \"" + drop.column() + '"');
     }

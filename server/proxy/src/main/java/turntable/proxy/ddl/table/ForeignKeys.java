@@ -146,7 +146,7 @@ public final class ForeignKeys {
           SqlState.TOO_MANY_COLUMNS,
           "cannot have more than " + MAX_COLUMNS + " keys in a foreign key");
     }
-    if (columns.stream().anyMatch(TableDraft.SYSTEM_COLUMNS::contains)) {
+    if (columns.stream().anyMatch(Definition.SYSTEM_COLUMNS::contains)) {
       throw SqlException.unsupported("a system column in a foreign key");
     }
     return columns.stream().map(column -> Editor.column(table, column).id()).toList();

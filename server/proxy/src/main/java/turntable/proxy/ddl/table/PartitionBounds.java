@@ -33,7 +33,7 @@ record PartitionBounds(Editor editor) {
   }
 
   private static int keyColumn(Item table, String name) {
-    if (TableDraft.SYSTEM_COLUMNS.contains(name) || Editor.column(table, name).generated()) {
+    if (Definition.SYSTEM_COLUMNS.contains(name) || Editor.column(table, name).generated()) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION,
           "cannot use column \"" + name + "\" in partition key");

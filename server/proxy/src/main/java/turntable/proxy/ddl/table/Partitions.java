@@ -152,6 +152,7 @@ final class Partitions {
   private void attach(Item parent, Item table, SchemaChange.Attach attach) {
     requireDivided(parent, SqlState.INVALID_OBJECT_DEFINITION);
     editor.rights().requireOwner(table);
+    table.requireNotFollowed();
     if (table.partition() != null) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "\"" + table.name() + "\" is already a partition");

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ import turntable.sql.bind.Binder;
 import turntable.sql.bind.Collations;
 import turntable.sql.bind.SequenceCalls;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.*;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
@@ -53,9 +53,6 @@ public final class TableDraft {
   private static final int MAX_COLUMNS = 1600;
 
   private static final int MAX_KEY_COLUMNS = 32;
-
-  static final Set<String> SYSTEM_COLUMNS =
-      Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
   private final Editor editor;
   private final long id;
@@ -214,7 +211,7 @@ public final class TableDraft {
   }
 
   void requireFreeColumnName(String column) {
-    if (SYSTEM_COLUMNS.contains(column)) {
+    if (Definition.SYSTEM_COLUMNS.contains(column)) {
       throw new SqlException(
           SqlState.DUPLICATE_COLUMN,
           "column name \"" + column + "\" conflicts with a system column name");

@@ -1,0 +1,78 @@
+package turntable.adoption;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import turntable.catalog.api.TableHead;
+import turntable.controlapi.Adoption;
+import turntable.metadata.Entries;
+import turntable.net.Transport;
+import turntable.table.AdoptedTables;
+import turntable.table.TableHistory;
+
+/** Tells which of their sources' snapshots adopted tables show now. Any thread may use it. */
+final class ShownSnapshots {
+  /** The catalog does nothing else while it answers for these. */
+  private static final int TABLES_PER_READ_POINT = 250;
+
+  record Known(long tableId, long version, long definedAt, long snapshotId) {}
+
+  private final Cluster cluster;
+  private final Map<Long, Known> known = new ConcurrentHashMap<>();
+
+  ShownSnapshots(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** By table id, for those that still exist. Zero stands for no snapshot. */
+  Map<Long, Long> of(long[] tableIds) {
+    Map<Long, Long> snapshots = new TreeMap<>();
+    Arrays.stream(tableIds)
+        .boxed()
+        .gather(Gatherers.windowFixed(TABLES_PER_READ_POINT))
+        .flatMap(this::heads)
+        .gather(Gatherers.mapConcurrent(Adopter.TABLES_AT_ONCE, this::shownAt))
+        .flatMap(Optional::stream)
+        .forEach(table -> snapshots.put(table.tableId(), table.snapshotId()));
+    return snapshots;
+  }
+
+  private Stream<TableHead> heads(List<Long> tableIds) {
+    long[] ids = tableIds.stream().mapToLong(id -> id).toArray();
+    return Transport.await(cluster.catalog.readPoint(ids, TableHistory.deadline()))
+        .tables()
+        .values()
+        .stream();
+  }
+
+  private Optional<Known> shownAt(TableHead head) {
+    Known last = known.get(head.id());
+    if (last != null && last.version() == head.version() && last.definedAt() == head.definedAt()) {
+      return Optional.of(last);
+    }
+    return Optional.ofNullable(cluster.table(head.id())).map(this::note);
+  }
+
+  /** Spares the next question its own requests. */
+  Known note(Cluster.Table table) {
+    Adoption.Taken taken = table.adoption().taken();
+    AdoptedTables.Shown shown = table.shown();
+    long snapshotId =
+        taken != null
+            ? taken.snapshotId()
+            : shown == null ? 0 : shown.table().origin().snapshotId();
+    TableHead head = table.log().head();
+    Known now = new Known(head.id(), head.version(), head.definedAt(), snapshotId);
+    known.put(head.id(), now);
+    return now;
+  }
+
+  void keepOnly(Entries entries) {
+    known.keySet().removeIf(id -> entries.byId(id) == null);
+  }
+}

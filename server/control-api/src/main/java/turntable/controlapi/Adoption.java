@@ -1,0 +1,78 @@
+package turntable.controlapi;
+
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.net.Method;
+import turntable.net.codec.Codec;
+import turntable.sql.schema.StoredObject;
+
+/**
+ * Where an adopted table comes from. It is one of the table's marks, so it goes wherever the table
+ * does, and with it. Which snapshot the table shows is in its contents.
+ *
+ * @param lake its name among the {@link Lakes}
+ * @param path a catalog's namespace and the table's name there, or else one location
+ * @param uuid the Iceberg table's own, which tells it from a later one of the same name
+ * @param root on a shared path, no file outside this folder is read
+ * @param taken null while the table is followed
+ */
+public record Adoption(
+    Kind kind, String lake, List<String> path, String uuid, String root, @Nullable Taken taken) {
+  /** The cluster version from which there are adopted tables. */
+  public static final int SINCE = 7;
+
+  /** Takes the ids of adopted tables. */
+  public static final Method<long[], Statuses> STATUS =
+      Method.of("adoption.status", long[].class, Statuses.class);
+
+  /** Its last word is the version of the format. */
+  private static final String MARK = "adopted 1 ";
+
+  private static final Codec<Adoption> CODEC = Codec.of(Adoption.class, 1);
+
+  public enum Kind {
+    CATALOG,
+    METADATA_FILE,
+    FOLDER
+  }
+
+  /**
+   * The source as the take-over found it.
+   *
+   * @param tag keeps the snapshot from expiring there, unless it is null
+   */
+  public record Taken(long snapshotId, long state, @Nullable String tag) {}
+
+  /** {@code snapshotId} is 0 if the source has none. */
+  public record Status(long tableId, long snapshotId, @Nullable String error) {}
+
+  public record Statuses(List<Status> all) {}
+
+  public static @Nullable Adoption of(StoredObject.Rel table) {
+    for (String option : table.options()) {
+      if (option.startsWith(MARK)) {
+        return CODEC.fromBytes(Base64.getDecoder().decode(option.substring(MARK.length())));
+      }
+    }
+    return null;
+  }
+
+  /** A mark has no equals sign, so this one goes without padding. */
+  public StoredObject.Rel marking(StoredObject.Rel table) {
+    String mark = MARK + Base64.getEncoder().withoutPadding().encodeToString(CODEC.toBytes(this));
+    return table
+        .withOptions(table.options().stream().filter(each -> !each.startsWith(MARK)).toList())
+        .marked(mark, true)
+        .marked(StoredObject.Rel.FOLLOWED, taken == null);
+  }
+
+  public Adoption takenAt(Taken now) {
+    return new Adoption(kind, lake, path, uuid, root, now);
+  }
+
+  /** As users see it. */
+  public String source() {
+    return kind == Kind.CATALOG ? lake + " " + String.join(".", path) : path.getFirst();
+  }
+}

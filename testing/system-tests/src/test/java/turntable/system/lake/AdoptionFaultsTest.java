@@ -1,0 +1,106 @@
+package turntable.system.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.system.Polling;
+import turntable.system.ProcessCluster;
+import turntable.system.TextRows;
+import turntable.system.protocol.Psql;
+
+/** The commands of the README, while the lake's writer runs, clients read and nodes fail. */
+final class AdoptionFaultsTest {
+  @TempDir Path directory;
+
+  /** Each batch has ten rows, and they are committed in order from 0. */
+  private static final String STATE =
+      "SELECT count(*), max(batch), sum(batch), sum(n) FROM lake.events";
+
+  private final AtomicBoolean reading = new AtomicBoolean(true);
+  private final AtomicLong newestSeen = new AtomicLong();
+  private final AtomicLong reads = new AtomicLong();
+
+  private void read(ProcessCluster cluster) {
+    while (reading.get()) {
+      try (Connection connection = cluster.connect()) {
+        while (reading.get()) {
+          long least = newestSeen.get();
+          List<Long> row =
+              TextRows.of(connection, STATE).getFirst().stream().map(Long::valueOf).toList();
+          long last = row.get(1);
+          assertThat(row)
+              .containsExactly(10 * (last + 1), last, 5 * last * (last + 1), 45 * (last + 1));
+          assertThat(last).isGreaterThanOrEqualTo(least);
+          newestSeen.accumulateAndGet(last, Math::max);
+          reads.incrementAndGet();
+          LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as(e.getMessage()).matches("40001|08...|57P0.");
+      }
+    }
+  }
+
+  private void awaitProgress(List<Future<?>> readers) {
+    long before = newestSeen.get();
+    Polling.until(() -> newestSeen.get() > before + 2 || readers.stream().anyMatch(Future::isDone));
+  }
+
+  @Test
+  void readersSeeWholeSnapshotsInOrderAndATakeOverMissesNone() throws Exception {
+    try (Lake lake = new Lake(directory);
+        ProcessCluster cluster = new ProcessCluster(directory.resolve("cluster"), Lake.KEYS);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      lake.run("create('lake.events', batch(0))");
+      lake.run("(appender := Appender('lake.events'))");
+      lake.adopt(cluster, "*").checked();
+      List<Future<?>> readers =
+          List.of(threads.submit(() -> read(cluster)), threads.submit(() -> read(cluster)));
+      long batches;
+      try {
+        awaitProgress(readers);
+        String[] killed = {"controller-1", "engine-a-1", "catalog-1"};
+        cluster.signal("KILL", killed);
+        for (String node : killed) {
+          cluster.turntable("node", "start", node).checked();
+        }
+        awaitProgress(readers);
+        cluster.turntable("migrate", "--to", "b").checked();
+        cluster.signal("STOP", "controller-1");
+        // The command moves the table too, beside a controller that wakes with an old look.
+        lake.adopt(cluster, "*").checked();
+        cluster.signal("CONT", "controller-1");
+        awaitProgress(readers);
+        assertThat(cluster.turntable("adopt", "--take-over", "--tables", "events").output())
+            .contains("stop the writers");
+        batches = Long.parseLong(lake.run("appender.stop()"));
+        cluster.turntable("adopt", "--take-over", "--tables", "events").checked();
+      } finally {
+        reading.set(false);
+      }
+      for (Future<?> reader : readers) {
+        reader.get();
+      }
+      Psql.query(cluster, "DELETE FROM lake.events WHERE n > 0");
+      assertThat(Psql.query(cluster, "SELECT count(*), max(batch) FROM lake.events"))
+          .isEqualTo((batches + 1) + "|" + batches);
+      assertThat(
+              Psql.query(
+                  cluster, "SELECT engine FROM turntable.routes WHERE table_name = 'events'"))
+          .isEqualTo("b");
+      System.out.printf("%d reads during %d commits of the source%n", reads.get(), batches);
+    }
+  }
+}
