@@ -84,7 +84,8 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Rehearsing before serving](decisions/rehearsals.md)
 - [Relays, not shards](decisions/relays.md)
 - [Replacing a node while it serves](decisions/replacing-nodes.md)
-- [Few loops that work in rounds](decisions/rounds.md)
+- [The rules of a batch](decisions/batch-rules.md)
+- [Reads in batches](decisions/read-batches.md)
 - [Stored functions](decisions/routines.md)
 - [Choosing a statement's route once](decisions/routes.md)
 - [The rules of a batch, before it is built](decisions/batch-rules.md)
@@ -159,6 +160,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)
 - [The peak day in three zones](runs/three-zones.md)
+- [Where the time goes](runs/where-time-goes.md)
 
 ## Bugs
 

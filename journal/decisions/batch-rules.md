@@ -1,4 +1,4 @@
-# The rules of a batch, before it is built
+# The rules of a batch
 
 **Problem.** A prototype that took a round's statements through each stage together made the ordinary day 2.2 times cheaper. It also applied an upsert twice, and gave a statement another's columns.
 So the protocol was modelled first. [Reads](read-batches.md) have since been built on these rules.

@@ -198,7 +198,7 @@ public final class TextForm {
     }
     String digits = text.substring(first, end);
     boolean fits =
-        end == whole && digits.length() < DIGITS_OF_INTEGER
+        (end == whole && digits.length() < DIGITS_OF_INTEGER)
             ? hole.type().equals(SqlType.INT4)
             : hole.type().equals(Expression.Literal.numberType(digits))
                 && !LiteralLifter.hasTypeBySign(digits);
