@@ -84,11 +84,11 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Rehearsing before serving](decisions/rehearsals.md)
 - [Relays, not shards](decisions/relays.md)
 - [Replacing a node while it serves](decisions/replacing-nodes.md)
+- [Few loops that work in rounds](decisions/rounds.md)
 - [The rules of a batch](decisions/batch-rules.md)
 - [Reads in batches](decisions/read-batches.md)
 - [Stored functions](decisions/routines.md)
 - [Choosing a statement's route once](decisions/routes.md)
-- [The rules of a batch, before it is built](decisions/batch-rules.md)
 - [A piece that is rolled back, or lacks a parent](decisions/undone-pieces.md)
 - [Letting batches over two writers overlap](decisions/guest-links.md)
 - [Leasing a sequence to its table's writer](decisions/leased-sequences.md)

@@ -117,10 +117,10 @@ class EarlyReadsTest {
       CompletableFuture<String> answer =
           CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
       readPoint.awaitSprung();
+      ReadBatch.Answers answers =
+          earlyRequests.get() > 0 ? replies.poll(30, TimeUnit.SECONDS) : null;
       boolean early =
-          earlyRequests.get() > 0
-              && replies.poll(30, TimeUnit.SECONDS) instanceof ReadBatch.Answers answers
-              && answers.ready().getFirst().outcome() == ReadBatch.Outcome.ANSWERED;
+          answers != null && answers.ready().getFirst().outcome() == ReadBatch.Outcome.ANSWERED;
       if (early) {
         other.must(changes);
       }
