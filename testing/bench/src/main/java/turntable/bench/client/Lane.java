@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -32,9 +33,18 @@ public final class Lane implements AutoCloseable {
   private final Selector selector;
   private final Queue<Runnable> turns = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> pressing = new ConcurrentLinkedQueue<>();
+
+  /**
+   * For the clerk, a virtual thread. A lock may be passed to a virtual thread that waits for its
+   * turn, so the lane's own thread would wait for ever if it took one.
+   */
+  private final Queue<Runnable> chores = new ArrayDeque<>();
+
+  private final Thread clerk;
   private final ThreadFactory threads;
   private final ThreadFactory pressingThreads;
   private long looked = System.nanoTime();
+  private boolean tickIsDue;
   private volatile Runnable eachTick = () -> {};
   private volatile boolean closed;
 
@@ -51,6 +61,8 @@ public final class Lane implements AutoCloseable {
     } catch (IOException | ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
+    clerk = threads.newThread(this::doChores);
+    clerk.start();
     Thread.ofPlatform().daemon().name("lane").start(this::run);
   }
 
@@ -59,19 +71,33 @@ public final class Lane implements AutoCloseable {
     (holdsLocks ? pressingThreads : threads).newThread(work).start();
   }
 
-  /** The task must not block. */
+  /** The task may wait for nothing but a short lock. */
   public void atEachTick(Runnable task) {
     eachTick = task;
   }
 
-  /** For the lane's own thread, until its present task ends. */
+  /** For a task of the lane, until it ends. */
   ByteBuffer scratch() {
     return scratch.clear();
   }
 
-  /** The task must not block. */
+  /** The task may wait for nothing but a short lock. */
   void runSoon(Runnable task) {
-    turns.add(task);
+    chores.add(task);
+    LockSupport.unpark(clerk);
+  }
+
+  private void doChores() {
+    while (!closed) {
+      if (tickIsDue) {
+        tickIsDue = false;
+        eachTick.run();
+      }
+      for (Runnable chore = chores.poll(); chore != null; chore = chores.poll()) {
+        chore.run();
+      }
+      LockSupport.park();
+    }
   }
 
   void watch(SocketChannel channel, LaneSocket socket) throws IOException {
@@ -83,7 +109,8 @@ public final class Lane implements AutoCloseable {
       while (!closed) {
         LockSupport.parkNanos(looked + TICK_NANOS - System.nanoTime());
         look();
-        eachTick.run();
+        tickIsDue = true;
+        LockSupport.unpark(clerk);
         for (Runnable turn = nextTurn(); turn != null; turn = nextTurn()) {
           turn.run();
           if (System.nanoTime() - looked > LONGEST_BLIND_NANOS) {
