@@ -209,7 +209,7 @@ class FailuresTest extends TappedCluster {
   @Test
   void aLargeWriteOvertakenJustBeforeItsCommitCatchesUpAgain() {
     one.must("INSERT INTO t SELECT i, 0 FROM generate_series(3, 9000) i", "CREATE SEQUENCE runs");
-    Tap.Trap frozen = tap("proxy-1").holdRequest(requestOf(Request.Seal.class));
+    Tap.Trap frozen = tap("proxy-1").holdRequest(sent -> sent.toString().contains("Part["));
     CompletableFuture<String> write = one.start("UPDATE t SET v = v + (SELECT nextval('runs'))");
     frozen.awaitSprung();
     tap("proxy-1")
