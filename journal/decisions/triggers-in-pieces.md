@@ -21,6 +21,7 @@ The price of leading only forward is a guess at the number of rows: the longest 
 | The second row draws its serial after the first row's triggers | While later rows wait, a step that fails, draws or reads `currval` gives up, if the write uses a sequence. |
 | The first row's trigger fails before the second row is computed | Any error in computing the changes gives up. |
 | A row that a trigger has changed is an error, or skips its foreign key's check | The row's stamp is compared at each stage, and a change gives up. |
+| A foreign key is checked if a trigger changes it | The plan watches only the keys that `SET` names, so an assignment to another gives up. |
 | A subquery in `RETURNING` does not see what triggers wrote | Such a write is not unfolded. |
 
 A condition on nothing but `TG_` variables or `pg_trigger_depth()` is decided while unfolding, so one function for three events costs only its branch.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.KeyWatch;
 import turntable.engineapi.LockMode;
@@ -73,6 +74,25 @@ public final class KeySides {
       }
     }
     return sides;
+  }
+
+  /** The places of the columns of each side that an update's plan says it leaves as it is. */
+  public static List<Integer> keptColumns(CachedPlan plan, Entries entries) {
+    Relation target = requireNonNull(plan.statement().target());
+    if (!entries.hasForeignKeys(target.id())) {
+      return List.of();
+    }
+    Program.Write<Plan> update = (Program.Write<Plan>) plan.bound().program();
+    Definition.Table table = (Definition.Table) target.definition();
+    List<Integer> ids = table.columns().stream().map(Definition.TableColumn::id).toList();
+    return entries
+        .foreignKeys(target.id())
+        .flatMap(key -> Stream.of(key.foreignKey().parent(), key.foreignKey().child()))
+        .filter(end -> end.tableId() == target.id())
+        .map(end -> end.columnIds().stream().map(ids::indexOf).toList())
+        .filter(columns -> !ChangedColumns.mayGain(update, table, columns))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** A key's values for an error's detail. Null if the session may not read them. */

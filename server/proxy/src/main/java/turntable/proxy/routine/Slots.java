@@ -58,12 +58,10 @@ final class Slots {
   }
 
   /** Has a record stand for a row's columns. */
-  void bind(Variable record, List<Variable> columns, boolean assignable) {
+  void bind(Variable record, List<Variable> columns, List<Variable> readOnly) {
     records.put(record, new Fields(record.fields(), columns));
     rows.add(record);
-    if (!assignable) {
-      shared.addAll(columns);
-    }
+    shared.addAll(readOnly);
   }
 
   /** The variable keeps the value that it has. A record must be null. */

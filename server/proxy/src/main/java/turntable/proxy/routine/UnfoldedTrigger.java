@@ -52,10 +52,13 @@ final class UnfoldedTrigger extends Unfolding {
         .forEach(slots::fix);
     // Other triggers have the same variables, so only a change that is passed on may be made.
     if (isPresent(oldRow)) {
-      slots.bind(oldRow, row.oldColumns(), false);
+      slots.bind(oldRow, row.oldColumns(), row.oldColumns());
     }
     if (isPresent(newRow)) {
-      slots.bind(newRow, row.newColumns(), trigger.timing() == Trigger.Timing.BEFORE);
+      slots.bind(
+          newRow,
+          row.newColumns(),
+          trigger.timing() == Trigger.Timing.BEFORE ? row.unwatched() : row.newColumns());
     }
     site = new CallSteps.Site(write.place(), site.found(), write.triggers());
   }

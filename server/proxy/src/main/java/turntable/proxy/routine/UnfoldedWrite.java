@@ -42,8 +42,18 @@ import turntable.sql.type.SqlType;
  * Steps lead only forward, so they are repeated for as many rows as the write is expected to have.
  */
 public final class UnfoldedWrite {
-  /** The variables of one row, which start at {@code first}. */
-  record Row(Event event, int first, List<Variable> newColumns, List<Variable> oldColumns) {}
+  /**
+   * The variables of one row, which start at {@code first}.
+   *
+   * @param unwatched the new columns of foreign keys that the write does not check, as it keeps
+   *     them
+   */
+  record Row(
+      Event event,
+      int first,
+      List<Variable> newColumns,
+      List<Variable> oldColumns,
+      List<Variable> unwatched) {}
 
   /** An AFTER trigger of a written row. {@code due} tells if its condition held, if it has one. */
   private record Pending(Trigger trigger, UnfoldedTrigger body, @Nullable Variable due) {}
@@ -219,7 +229,12 @@ public final class UnfoldedWrite {
   private Row newRow(Event event) {
     Supplier<List<Variable>> columns =
         () -> relation.definition().columns().stream().map(each -> unnamed(each.type())).toList();
-    Row row = new Row(event, steps.number(blank(Stage.COLUMNS)), columns.get(), columns.get());
+    List<Variable> fresh = columns.get();
+    List<Variable> unwatched =
+        program.command() == Program.Command.UPDATE
+            ? KeySides.keptColumns(stages.plan(), steps.entries()).stream().map(fresh::get).toList()
+            : List.of();
+    Row row = new Row(event, steps.number(blank(Stage.COLUMNS)), fresh, columns.get(), unwatched);
     var _ = steps.number(row.newColumns());
     var _ = steps.number(row.oldColumns());
     return row;
