@@ -41,6 +41,7 @@ final class UuidFunctions {
 
   /** Its node and clock sequence are random, so that no two nodes need agree on anything. */
   private static UUID timed(Arguments a) {
+    a.environment().noteClock();
     long micros = a.environment().fixedDraw() == null ? Chance.of(a.environment()).clock() : 0;
     long time = 10 * (micros + MICROS_FROM_1582_TO_1970);
     byte[] bytes = CryptoFunctions.random(16, a);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -221,6 +222,28 @@ class PieceLocksTest extends TappedCluster {
     one.must("COMMIT");
     piece.join();
     assertThat(one.must("SELECT at >= '" + freed + "' FROM times")).isEqualTo("t");
+  }
+
+  @Test
+  void aTimedUuidIsNoOlderThanAWaitAtTheOtherWriter() {
+    one.must(
+        "CREATE EXTENSION \"uuid-ossp\"",
+        "CREATE TABLE tags (id int PRIMARY KEY, tag uuid)",
+        "INSERT INTO tags VALUES (1)",
+        "CREATE TABLE held (id int PRIMARY KEY, v int)",
+        "INSERT INTO held VALUES (1, 0)",
+        "ALTER TABLE held SET ENGINE b");
+    String tag =
+        "UPDATE held SET v = 1 WHERE id = 1; UPDATE tags SET tag = uuid_generate_v1() WHERE id = 1";
+    // The older table's writer then leads, and so runs ahead of the other's wait.
+    IntStream.range(0, 9).forEach(_ -> two.must(tag));
+    one.must("BEGIN", "SELECT FROM held WHERE id = 1 FOR UPDATE");
+    CompletableFuture<String> piece = two.start(tag);
+    UUID freed = UUID.fromString(one.must("SELECT pg_sleep(0.03)", "SELECT uuid_generate_v1()"));
+    one.must("COMMIT");
+    piece.join();
+    assertThat(UUID.fromString(one.must("SELECT tag FROM tags WHERE id = 1")).timestamp())
+        .isGreaterThanOrEqualTo(freed.timestamp());
   }
 
   @Test
