@@ -520,6 +520,7 @@ public final class SessionWorkspace implements Workspace {
 
   @Override
   public long rewrite(Item table, String query, Relation before, Set<String> retested) {
+    table.requireNotFollowed();
     Planned insert = insertOfStoredRows(table, query, List.of(before), retested);
     Supplier<Long> write = () -> load(insert, List.of(), new Execution.Load(null, true));
     // A refresh reads other tables, and does so at the transaction's snapshot.

@@ -131,6 +131,7 @@ final class AdoptedTablesTest {
             "CREATE INDEX ON # (n)",
             "ALTER TABLE # ADD COLUMN c int",
             "ALTER TABLE # RENAME n TO m",
+            "ALTER TABLE sales.payments ALTER id TYPE int USING 0",
             "ALTER TABLE # ADD PRIMARY KEY (n)",
             "ALTER TABLE # ADD CHECK (n > 0)",
             "ALTER TABLE # ADD FOREIGN KEY (n) REFERENCES keys",
