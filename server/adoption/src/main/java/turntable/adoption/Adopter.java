@@ -74,7 +74,7 @@ public final class Adopter {
     String name = lake.name();
     cluster.access.propose(name, lake);
     List<Wanted> wanted =
-        cluster.sources.ask(name, RestCatalog::tables).stream()
+        pathsIn(name, listener).stream()
             .map(path ->
                 new Wanted(
                     new TableName(
@@ -87,12 +87,40 @@ public final class Adopter {
     // A table may have been renamed here since.
     Map<List<String>, Item> earlier = new HashMap<>();
     for (Item table : Cluster.adoptedIn(entries).filter(entries::isHere).toList()) {
-      Adoption adoption = requireNonNull(Adoption.of(table.rel()));
+      Adoption adoption = adoptionOf(table);
       if (adoption.lake().equals(name)) {
         earlier.put(adoption.path(), table);
       }
     }
     adopt(wanted, table -> earlier.get(table.adoption().path()), listener);
+  }
+
+  /**
+   * A table that is taken over still needs the lake's keys when the catalog has forgotten it, or is
+   * gone. While a table is followed, keys that the catalog may have refused must not be stored.
+   */
+  private List<List<String>> pathsIn(String lake, Report.Listener listener) {
+    List<Item> adopted =
+        Cluster.adoptedIn(entries).filter(table -> adoptionOf(table).lake().equals(lake)).toList();
+    List<Item> taken = adopted.stream().filter(table -> !table.isFollowed()).toList();
+    List<List<String>> listed = List.of();
+    try {
+      listed = cluster.sources.ask(lake, RestCatalog::tables);
+    } catch (SqlException e) {
+      if (taken.isEmpty() || taken.size() < adopted.size()) {
+        throw e;
+      }
+      listener.hear(Report.failed("the catalog's other tables", e), 1);
+    }
+    return Stream.concat(
+            listed.stream(),
+            taken.stream().filter(entries::isHere).map(table -> adoptionOf(table).path()))
+        .distinct()
+        .toList();
+  }
+
+  private static Adoption adoptionOf(Item table) {
+    return requireNonNull(Adoption.of(table.rel()));
   }
 
   /** {@code location} is that of an Iceberg metadata file, or of a folder. */

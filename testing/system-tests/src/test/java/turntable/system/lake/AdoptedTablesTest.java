@@ -269,6 +269,15 @@ final class AdoptedTablesTest {
   }
 
   @Test
+  void aTableThatIsTakenOverGetsKeysAfterItsCatalogForgetsIt() {
+    lake.run("create('forgotten.t', batch(0))");
+    lake.adopt(cluster, "forgotten.t").checked();
+    takeOver("forgotten.t").checked();
+    lake.run("catalog.drop_table('forgotten.t')");
+    assertThat(lake.adopt(cluster, "forgotten.t").checked()).contains("Done before: 1");
+  }
+
+  @Test
   void aFolderIsPrunedAndABadFileIsNamed() throws Exception {
     Path folder = directory.resolve("folder");
     lake.run(
