@@ -23,6 +23,7 @@ import turntable.engineapi.ReadBatch.Answer;
 import turntable.engineapi.Terms;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.fleet.SlowReads;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
@@ -78,6 +79,9 @@ final class BatchedRead {
   private long question;
 
   private DriftGuard.@Nullable Run run;
+
+  /** Null unless it has waited long for its engine. */
+  private SlowReads.@Nullable Place slow;
 
   /** Throws unless it may run in a batch. */
   BatchedRead(Desk desk, ClientRequest request, Decisions.Audience audience, Entries entries) {
@@ -173,6 +177,12 @@ final class BatchedRead {
     Engine engine = engineFor(largest);
     Shipment shipment = engine == Engine.A ? inZone.forA() : inZone.forB();
     Member node = desk.batches.links.reader(engine, largest.id());
+    if (shipment != null
+        && node != null
+        && desk.batches.links.slowReads(node).hasSlowRuns(session.share(), shipment.hash())) {
+      // The general path can wait for a turn.
+      throw new MissedException(Miss.TROUBLE);
+    }
     return shipment != null
             && node != null
             && shipment.isCachedOn(node)
@@ -306,7 +316,7 @@ final class BatchedRead {
     long nanos = System.nanoTime() - startedAt;
     long transactionTime = session.transaction().startTime();
     desk.finish(request, tableIds, requireNonNull(point), rows.rows());
-    hasEnded = true;
+    end();
     decision.odds.used();
     Supplier<DriftGuard.Run> whole = () -> wholeRun(transactionTime);
     // A client that has its answer may ask for the statistics at once.
@@ -366,6 +376,25 @@ final class BatchedRead {
     return run;
   }
 
+  /** For a read that has been under way for a while. Its like then wait in the proxy. */
+  void noteSlow() {
+    if (slow == null && target != null && early == null) {
+      slow =
+          desk.batches
+              .links
+              .slowReads(target.node())
+              .arrive(session.share(), target.shipment().hash());
+      slow.noteSlow();
+    }
+  }
+
+  private void end() {
+    hasEnded = true;
+    if (slow != null) {
+      slow.leave();
+    }
+  }
+
   /** Whether the client has cancelled it, or its time is up. */
   boolean isCancelled(long now) {
     long limit = TimeUnit.MILLISECONDS.toNanos(settings.statementMillis());
@@ -377,7 +406,7 @@ final class BatchedRead {
 
   /** Leaves it to its session's thread, with the place that it has been given. */
   void giveBack(Miss reason, boolean refused) {
-    hasEnded = true;
+    end();
     if (reason == Miss.SIZE) {
       decision.odds.wasted();
     }

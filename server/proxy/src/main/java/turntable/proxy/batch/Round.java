@@ -19,6 +19,7 @@ import turntable.engineapi.ReadBatch;
 import turntable.engineapi.ReadBatch.Answer;
 import turntable.net.Strand;
 import turntable.proxy.dispatch.fleet.BatchExchange;
+import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.read.BatchLinks;
 import turntable.proxy.session.Session;
 
@@ -329,6 +330,9 @@ final class Round {
     queued.removeIf(read -> endsFor(read, now, false));
     groups.removeIf(group -> {
       group.reads().removeIf(read -> endsFor(read, now, now - group.since() > LONGEST_NANOS));
+      if (now - group.since() > Exchange.SLICE_NANOS) {
+        group.reads().forEach(BatchedRead::noteSlow);
+      }
       return group.reads().isEmpty();
     });
     isTicking = false;

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -40,8 +41,14 @@ class CrowdOfReadsTest {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, Method<Q, R> method, Q request, Deadline deadline) {
-        if (holding && request instanceof Request run && run.terms().session() != 0) {
-          held.incrementAndGet();
+        int reads =
+            switch (request) {
+              case ReadBatch batch -> batch.reads().size();
+              case Request run when run.terms().session() != 0 -> 1;
+              default -> 0;
+            };
+        if (holding && reads > 0) {
+          held.addAndGet(reads);
           return engineFree.thenCompose(_ -> network.call(to, method, request, deadline));
         }
         return network.call(to, method, request, deadline);

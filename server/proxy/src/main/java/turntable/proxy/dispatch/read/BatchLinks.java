@@ -16,6 +16,7 @@ import turntable.net.Strand;
 import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.fleet.BatchExchange;
 import turntable.proxy.dispatch.fleet.Links;
+import turntable.proxy.dispatch.fleet.SlowReads;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
 
@@ -48,6 +49,10 @@ public final class BatchLinks {
 
   public @Nullable Member reader(Engine engine, long tableId) {
     return links.nodes().reader(engine, tableId, List.of());
+  }
+
+  public SlowReads slowReads(Member node) {
+    return links.nodes().slowReads(node);
   }
 
   /** Null if B cannot run it. This may take long, unlike the rest. */
