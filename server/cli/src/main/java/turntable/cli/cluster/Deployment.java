@@ -1,5 +1,8 @@
 package turntable.cli.cluster;
 
+import java.util.function.Predicate;
+import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -58,9 +61,26 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
       write(machine.getKey(), machine.getValue(), authority);
     }
     if (cluster.endpointHost() != null) {
-      out.write("haproxy.cfg", haproxy());
+      out.write("haproxy.cfg", haproxy(_ -> true));
+      for (String zone : zonesToPrefer()) {
+        out.write(haproxyFileOf(zone), haproxy(proxy -> zone.equals(proxy.zone())));
+      }
     }
     return machines.keySet();
+  }
+
+  /** The stated zones that have some of the proxies, but not all. */
+  private List<String> zonesToPrefer() {
+    List<NodeDescription> proxies = cluster.withRole(Member.Role.PROXY);
+    return proxies.stream()
+        .map(NodeDescription::zone)
+        .filter(zone -> zone != null && !proxies.stream().allMatch(proxy -> zone.equals(proxy.zone())))
+        .distinct()
+        .toList();
+  }
+
+  private static String haproxyFileOf(String zone) {
+    return "haproxy-" + URLEncoder.encode(zone, StandardCharsets.UTF_8) + ".cfg";
   }
 
   private void write(String machine, List<NodeDescription> nodes, Authority authority)
@@ -125,9 +145,9 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
 
   /**
    * The check has a port and threads of its own, since dropping a proxy that is only busy sends its
-   * clients to swamp the next.
+   * clients to swamp the next. The other proxies get clients only while no preferred one takes any.
    */
-  private String haproxy() {
+  private String haproxy(Predicate<NodeDescription> preferred) {
     List<NodeDescription> proxies = cluster.withRole(Member.Role.PROXY);
     return """
     global
@@ -151,6 +171,7 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
       clitcpka-cnt 3
       retries 3
       option redispatch 1
+      option allbackups
       option httpchk GET /accepting
       http-check disable-on-404
       default-server check inter 500ms fastinter 200ms fall 3 rise 2 slowstart 20s on-marked-down shutdown-sessions init-addr libc,none
@@ -158,7 +179,7 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
             .formatted(
                 Math.min(proxies.size() * CONNECTIONS_PER_PROXY, MAX_BALANCED_CONNECTIONS),
                 cluster.endpointPort())
-        + proxies.stream().map(Deployment::servers).collect(Collectors.joining());
+        + proxies.stream().map(proxy -> servers(proxy, preferred.test(proxy))).collect(Collectors.joining());
   }
 
   /**
@@ -166,8 +187,8 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
    * gets one server with its address at start-up, which may come from the hosts file, and one that
    * follows DNS.
    */
-  private static String servers(NodeDescription proxy) {
-    String where = "%s:%d port %d".formatted(proxy.machine(), proxy.sqlPort(), proxy.httpPort());
+  private static String servers(NodeDescription proxy, boolean preferred) {
+    String where = "%s:%d port %d%s".formatted(proxy.machine(), proxy.sqlPort(), proxy.httpPort(), preferred ? "" : " backup");
     String fixed = "  server " + proxy.name() + " " + where + "\n";
     return NetUtil.createByteArrayFromIpAddressString(proxy.machine()) != null
         ? fixed

@@ -80,6 +80,26 @@ class DeploymentTest {
   }
 
   @Test
+  void eachZonesLoadBalancerPrefersItsOwnProxies() throws Exception {
+    String zoned =
+        DESCRIPTION.replace(
+            "{\"name\": \"proxy-1\",",
+            """
+            {"name": "proxy-2", "zone": "../far", "role": "proxy", "host": "three.example", "port": 7000,
+             "sql_port": 6432, "http_port": 9100, "memory_mb": 512},
+            {"name": "proxy-1", "zone": "near",
+            """);
+    Path machines = deploy(zoned, "ours");
+    assertThat(machines.resolveSibling("haproxy-near.cfg"))
+        .content()
+        .contains("two.example:6432 port 9100\n", "three.example:6432 port 9100 backup\n");
+    assertThat(machines.resolveSibling("haproxy-..%2Ffar.cfg"))
+        .content()
+        .contains("two.example:6432 port 9100 backup\n", "three.example:6432 port 9100\n");
+    assertThat(machines.resolveSibling("haproxy.cfg")).content().doesNotContain(" backup");
+  }
+
+  @Test
   void noDefaultTurnsASmallFaultIntoAnOutage() throws Exception {
     Path machines = deploy(DESCRIPTION, "ours");
     assertThat(machines.resolveSibling("haproxy.cfg"))
