@@ -1,15 +1,19 @@
 package turntable.cli.cluster;
 
-import java.util.function.Predicate;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Member;
@@ -27,6 +31,8 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
 
   /** Each takes two files, and Linux allows a process about a million. */
   private static final int MAX_BALANCED_CONNECTIONS = 500_000;
+
+  private static final int MAX_ZONE_IN_FILE_NAME = 200;
 
   /** Returns the machines' names. */
   public Set<String> write() throws IOException, GeneralSecurityException {
@@ -60,10 +66,12 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     for (Map.Entry<String, List<NodeDescription>> machine : machines.entrySet()) {
       write(machine.getKey(), machine.getValue(), authority);
     }
+    removeZonesFiles();
     if (cluster.endpointHost() != null) {
       out.write("haproxy.cfg", haproxy(_ -> true));
       for (String zone : zonesToPrefer()) {
-        out.write(haproxyFileOf(zone), haproxy(proxy -> zone.equals(proxy.zone())));
+        String file = haproxyFileOf(zone);
+        out.write(file, heading(file) + haproxy(proxy -> zone.equals(proxy.zone())));
       }
     }
     return machines.keySet();
@@ -74,13 +82,38 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     List<NodeDescription> proxies = cluster.withRole(Member.Role.PROXY);
     return proxies.stream()
         .map(NodeDescription::zone)
-        .filter(zone -> zone != null && !proxies.stream().allMatch(proxy -> zone.equals(proxy.zone())))
+        .filter(
+            zone -> zone != null && !proxies.stream().allMatch(proxy -> zone.equals(proxy.zone())))
         .distinct()
         .toList();
   }
 
   private static String haproxyFileOf(String zone) {
-    return "haproxy-" + URLEncoder.encode(zone, StandardCharsets.UTF_8) + ".cfg";
+    String name = URLEncoder.encode(zone, StandardCharsets.UTF_8).replace("*", "%2A");
+    if (name.length() > MAX_ZONE_IN_FILE_NAME) {
+      name =
+          name.substring(0, MAX_ZONE_IN_FILE_NAME)
+              + "-"
+              + UUID.nameUUIDFromBytes(zone.getBytes(StandardCharsets.UTF_8));
+    }
+    return "haproxy-" + name + ".cfg";
+  }
+
+  private static String heading(String file) {
+    return "# turntable deploy replaces or removes " + file + " each time it runs.\n";
+  }
+
+  /** A zone may have lost its proxies. The heading tells these files from the operator's own. */
+  private void removeZonesFiles() throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(out.root(), "haproxy-*.cfg")) {
+      for (Path file : files) {
+        if (Files.isRegularFile(file)
+            && Files.readString(file, StandardCharsets.ISO_8859_1)
+                .startsWith(heading(String.valueOf(file.getFileName())))) {
+          Files.delete(file);
+        }
+      }
+    }
   }
 
   private void write(String machine, List<NodeDescription> nodes, Authority authority)
@@ -179,7 +212,9 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
             .formatted(
                 Math.min(proxies.size() * CONNECTIONS_PER_PROXY, MAX_BALANCED_CONNECTIONS),
                 cluster.endpointPort())
-        + proxies.stream().map(proxy -> servers(proxy, preferred.test(proxy))).collect(Collectors.joining());
+        + proxies.stream()
+            .map(proxy -> servers(proxy, preferred.test(proxy)))
+            .collect(Collectors.joining());
   }
 
   /**
@@ -188,7 +223,10 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
    * follows DNS.
    */
   private static String servers(NodeDescription proxy, boolean preferred) {
-    String where = "%s:%d port %d%s".formatted(proxy.machine(), proxy.sqlPort(), proxy.httpPort(), preferred ? "" : " backup");
+    String where =
+        "%s:%d port %d%s"
+            .formatted(
+                proxy.machine(), proxy.sqlPort(), proxy.httpPort(), preferred ? "" : " backup");
     String fixed = "  server " + proxy.name() + " " + where + "\n";
     return NetUtil.createByteArrayFromIpAddressString(proxy.machine()) != null
         ? fixed

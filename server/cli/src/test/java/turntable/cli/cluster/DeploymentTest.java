@@ -97,6 +97,17 @@ class DeploymentTest {
         .content()
         .contains("two.example:6432 port 9100 backup\n", "three.example:6432 port 9100\n");
     assertThat(machines.resolveSibling("haproxy.cfg")).content().doesNotContain(" backup");
+
+    Path own =
+        Files.copy(
+            machines.resolveSibling("haproxy-near.cfg"),
+            machines.resolveSibling("haproxy-own.cfg"));
+    deploy(zoned.replace("near", "区".repeat(40)).replace("../far", "区".repeat(41)), "ours");
+    assertThat(machines.resolveSibling("haproxy-near.cfg")).doesNotExist();
+    assertThat(own).exists();
+    assertThat(
+            machines.resolveSibling(".").toFile().list((_, name) -> name.startsWith("haproxy-%E5")))
+        .hasSize(2);
   }
 
   @Test
