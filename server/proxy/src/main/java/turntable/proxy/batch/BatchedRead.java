@@ -59,6 +59,9 @@ final class BatchedRead {
   /** Whether it was sent before its read point came. */
   boolean isEarly;
 
+  /** A node that vanished while it had the read. */
+  @Nullable Member lost;
+
   @Nullable Answer early;
   boolean resendsTables;
   boolean hasEnded;
@@ -412,7 +415,7 @@ final class BatchedRead {
     }
     desk.giveBack(
         reason,
-        new Desk.Begun(place, refused),
+        new Desk.Begun(place, refused, lost),
         reason == Miss.PLAN || reason == Miss.DRIFT ? query : null);
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Terms;
@@ -61,7 +62,7 @@ public final class Desk implements ClientRequest.Meanings {
   private static final int LONGEST_CONTROL = 20;
 
   /** A request that a batch gave back after it had begun. {@code place} has been admitted. */
-  public record Begun(Reception.@Nullable Place place, boolean refused) {}
+  public record Begun(Reception.@Nullable Place place, boolean refused, @Nullable Member lost) {}
 
   private record Lesson(String text, List<SqlType> declared) {}
 

@@ -256,7 +256,8 @@ final class Round {
             to.node(),
             new ReadBatch(links.newId(), to.position(), to.heavy(), manners, sent),
             strand,
-            answer -> hear(reads.get(answer.place()), answer, to.node())));
+            answer -> hear(reads.get(answer.place()), answer, to.node()),
+            () -> reads.forEach(read -> read.lost = to.node())));
     keepTicking();
   }
 

@@ -190,6 +190,9 @@ final class Conversation {
     beginStatement();
     if (begun != null) {
       inbox.takeOver(begun);
+      if (begun.lost() != null) {
+        budget.noteLost(begun.lost());
+      }
       session.clock().forgetCancel();
     }
   }

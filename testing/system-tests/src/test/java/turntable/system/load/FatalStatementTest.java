@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -23,6 +24,9 @@ import turntable.system.EmbeddedCluster;
 
 /** A statement that seems to end each node it reaches. */
 class FatalStatementTest {
+  private static final String BATCHED = "SELECT id + 1 FROM t";
+  private static final int RUNS_TO_LEARN = 3;
+
   private final AtomicInteger deathsToCome = new AtomicInteger();
 
   @Test
@@ -31,7 +35,10 @@ class FatalStatementTest {
         Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {
       statement.execute("CREATE TABLE t (id int PRIMARY KEY); SET turntable.result_cache = off");
-      for (String sql : List.of("SELECT * FROM t", "DELETE FROM t")) {
+      for (int run = 0; run < RUNS_TO_LEARN; run++) {
+        statement.execute(BATCHED);
+      }
+      for (String sql : List.of(BATCHED, "SELECT * FROM t", "DELETE FROM t")) {
         deathsToCome.set(1);
         statement.execute(sql);
         deathsToCome.set(1_000);
@@ -57,7 +64,9 @@ class FatalStatementTest {
     public <Q, R> CompletableFuture<R> call(
         Address to, Method<Q, R> method, Q message, Deadline deadline) {
       boolean dying = deathsToCome.get() > 0;
-      if (dying && message instanceof Request request && isAClients(request.work())) {
+      if (dying
+          && (message instanceof ReadBatch
+              || (message instanceof Request request && isAClients(request.work())))) {
         deathsToCome.decrementAndGet();
         victim = to;
       } else if (!dying || deathsToCome.get() % 2 == 0 || !to.equals(victim)) {

@@ -49,7 +49,7 @@ class RoutesTest {
       textBlock =
           """
           | SELECT n FROM t | engine read (shortcuts: cached result, batch, read in piece)
-          | SELECT n, now() FROM t | engine read (shortcuts: read in piece)
+          | SELECT n, now() FROM t | engine read (shortcuts: batch, read in piece)
           | SELECT 1 | engine read (shortcuts: no engine, cached result, read in piece)
           | SELECT twice(n) FROM t | proxy read
           | SELECT relname FROM pg_class | proxy read

@@ -25,6 +25,7 @@ public final class BatchExchange {
   private final ReadBatch batch;
   private final Strand strand;
   private final Consumer<Answer> listener;
+  private final Runnable lost;
   private final BitSet answered = new BitSet();
   private long heardAtLastTick;
 
@@ -35,9 +36,18 @@ public final class BatchExchange {
 
   private boolean ended;
 
-  /** The listener hears of each read once. If the node fails, the read is declined. */
+  /**
+   * The listener hears of each read once. If the node fails, the read is declined. If it vanishes,
+   * {@code lost} runs before that.
+   */
   public BatchExchange(
-      Links links, Member node, ReadBatch batch, Strand strand, Consumer<Answer> listener) {
+      Links links,
+      Member node,
+      ReadBatch batch,
+      Strand strand,
+      Consumer<Answer> listener,
+      Runnable lost) {
+    this.lost = lost;
     this.links = links;
     this.node = node;
     this.health = links.nodes().health(node);
@@ -65,6 +75,9 @@ public final class BatchExchange {
       Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
       if (cause instanceof RpcException rpc && rpc.reason() != RpcException.Reason.HANDLER_FAILED) {
         links.nodes().suspect(node);
+        if (rpc.reason() == RpcException.Reason.DISCONNECTED) {
+          lost.run();
+        }
       }
       end();
       return;

@@ -71,8 +71,12 @@ public final class BatchLinks {
   }
 
   public BatchExchange send(
-      Member node, ReadBatch batch, Strand strand, Consumer<ReadBatch.Answer> listener) {
-    return new BatchExchange(links, node, batch, strand, listener);
+      Member node,
+      ReadBatch batch,
+      Strand strand,
+      Consumer<ReadBatch.Answer> listener,
+      Runnable lost) {
+    return new BatchExchange(links, node, batch, strand, listener, lost);
   }
 
   /** For rows that went to no client, so that they do not count as a statement. */
