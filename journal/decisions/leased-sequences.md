@@ -23,6 +23,7 @@ Its own read point would often do, but statements that arrive together share one
 
 A keyed insert draws before its plan and its rights are confirmed. If they prove old, the proxy gives the value back. That leaves a gap if another has drawn meanwhile, which the catalog's check did not.
 With `ALTER SEQUENCE` beside inserts that was up to 27 values in a run. So the catalog still checks each plan once under each lease, and every alteration ends the lease. What remains is a change of rights or of the table's default.
+That check costs the first keyed insert of each plan two trips, which adds 0.2 to the mean of eleven runs on new tables.
 
 ## Other users
 
