@@ -90,7 +90,10 @@ final class Slots {
     if (rows.contains(variable)) {
       return fieldsOf(variable).get(place);
     }
-    Variable none = unnamed(variable.fields().types().get(place));
+    SqlType type = variable.fields().types().get(place);
+    // A step would check the absent row's null against the domain.
+    require(!type.isDomain());
+    Variable none = unnamed(type);
     fix(none);
     return none;
   }
