@@ -219,11 +219,11 @@ final class GuestBatch {
         .count();
   }
 
-  /** An earlier release says nothing of a piece that wrote nothing, so its values stay drawn. */
+  /** Even a piece that wrote nothing is answered only if its commit was made. */
   private void settleDraws(Partnership.End end) {
     Set<Long> made = end.commits().stream().map(Partnership.Made::id).collect(Collectors.toSet());
     runs.forEach((id, run) -> {
-      if (end.inDoubt() || made.contains(id) || !sealed.containsKey(id)) {
+      if (end.inDoubt() || made.contains(id)) {
         batch.serials().keep(run);
       }
     });
