@@ -41,7 +41,7 @@ At first it took no lease for a second instead. Pieces then drew through the log
 Pieces had two ways to draw: in their commits while nobody else used the sequence, and otherwise ahead of them, which left gaps at flips. Both are replaced. A batch runs on guessed values and draws them in memory.
 They are tentative until the outcomes, and those of rejected pieces are drawn again. A statement's draw waits for the tentative ones before it, or it would bury them.
 
-Pieces do not wait for each other. Those of one table fall together anyway. Making those of different tables wait would close `shared-serials`, but by reasoning each of *n* tables on one sequence would then wait for about 3*n* trips.
+Pieces do not wait for each other. Those on the same routes fall together anyway. A flip of a piece's other table rejects only those on the old route, so the first draw on the new one waits for their outcomes, and later draws on the old one are refused. Making those of different tables wait would close `shared-serials`, but by reasoning each of *n* tables on one sequence would then wait for about 3*n* trips.
 A partner draws in a turn of its own, once the leader has its locks; its commits used to draw for it. Until cluster version 7 is on, every batch draws through the log, and none goes in slices.
 
 ## What it gains

@@ -129,6 +129,11 @@ final class HeldLease {
     waited.complete(null);
   }
 
+  /** Further draws wait for the outcomes of the pieces that have drawn so far. */
+  synchronized void doubtAll() {
+    tickets.doubtAll();
+  }
+
   /** Waits for the pieces that drew before a statement. */
   boolean stands(Ticket ticket) {
     if (!ticket.stands.isDone() && !Futures.awaitFor(ticket.stands, FOR_OUTCOMES.toNanos())) {

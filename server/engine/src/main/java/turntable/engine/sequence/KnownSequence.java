@@ -1,6 +1,10 @@
 package turntable.engine.sequence;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.SequenceReply;
@@ -26,6 +30,9 @@ final class KnownSequence {
 
   /** The values that draws are now asking the catalog for. */
   private long awaited;
+
+  /** By table, the newest route of any piece that has drawn. */
+  private final Map<Long, Long> epochs = new HashMap<>();
 
   KnownSequence(SequenceLease.Holder self) {
     this.self = self;
@@ -58,6 +65,21 @@ final class KnownSequence {
     if (claimant == null || claimant.tableId() != by.tableId() || claimant.epoch() < by.epoch()) {
       claimant = by;
     }
+  }
+
+  /** As {@link SequenceLeases#admits}. */
+  synchronized boolean admits(Collection<Claimant> routes) {
+    for (Claimant route : routes) {
+      long newest = epochs.computeIfAbsent(route.tableId(), _ -> route.epoch());
+      if (newest < route.epoch()) {
+        epochs.put(route.tableId(), route.epoch());
+        if (lease != null) {
+          lease.doubtAll();
+        }
+      }
+    }
+    return routes.stream()
+        .allMatch(route -> Objects.equals(epochs.get(route.tableId()), route.epoch()));
   }
 
   synchronized void noteSeen(SequenceReply reply) {

@@ -1,5 +1,6 @@
 package turntable.engine.sequence;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,6 +78,16 @@ public final class SequenceLeases {
     if (sequence != null) {
       sequence.noteSeen(new SequenceReply.Moved());
     }
+  }
+
+  /**
+   * Call it before a batch draws, with the routes of all its pieces' tables. A flip of any of them
+   * rejects the commits on the old route and not those on the new, whose values would bury theirs.
+   * So the first draw on a new route waits for the outcomes so far, and an old route gets false.
+   */
+  public boolean admits(long sequenceId, Collection<Claimant> routes) {
+    KnownSequence sequence = known.get(sequenceId);
+    return sequence == null || sequence.admits(routes);
   }
 
   /** For a piece. Null unless the values are in hand. It does not block. */

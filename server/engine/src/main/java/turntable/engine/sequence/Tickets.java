@@ -22,6 +22,7 @@ final class Tickets {
 
     private final boolean tentative;
     private boolean decided;
+    private boolean doubted;
     private int kept;
     private int outstanding;
 
@@ -70,9 +71,14 @@ final class Tickets {
     return open.isEmpty();
   }
 
-  /** Whether some values will be taken back, once the pieces that drew after them have ended. */
+  /** For when the pieces that are under way may well be rejected, and later ones not. */
+  void doubtAll() {
+    open.forEach(ticket -> ticket.doubted = true);
+  }
+
+  /** Whether some values may be taken back, once the pieces that drew after them have ended. */
   boolean awaitRewind() {
-    return open.stream().anyMatch(Ticket::hasUnused);
+    return open.stream().anyMatch(each -> each.hasUnused() || (each.doubted && each.isUndecided()));
   }
 
   /** Only the first {@code kept} values of a tentative ticket are used. */

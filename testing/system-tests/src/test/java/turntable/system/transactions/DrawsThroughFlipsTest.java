@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.catalog.state.Command;
 import turntable.engineapi.Request;
+import turntable.sql.memory.Futures;
 import turntable.system.simulation.InVirtualTime;
 
 /** A write that a flip makes run again skips no value of a sequence. */
@@ -68,6 +69,35 @@ class DrawsThroughFlipsTest extends TappedCluster {
   }
 
   @Test
+  void aPieceThatDrawsAtItsPartnerAndWritesNothingThere() {
+    one.must("CREATE TABLE once (id serial PRIMARY KEY, k int UNIQUE)");
+    String pay =
+        "UPDATE t SET v = v + 1 WHERE id = 1; INSERT INTO once (k) VALUES (1) ON CONFLICT DO NOTHING";
+    flip("once");
+    one.must(pay, pay, pay);
+    flipDuringCommitOf(pay, "t");
+    assertThat(one.must("SELECT nextval('once_id_seq')")).isEqualTo("5");
+  }
+
+  @Test
+  void aPieceThatAnotherOvertakesOnTheNewRoute() {
+    String pay = "UPDATE t SET v = v + 1 WHERE id = %d; INSERT INTO log DEFAULT VALUES";
+    flip("log");
+    one.must(pay.formatted(1), pay.formatted(1), pay.formatted(1));
+    CompletableFuture<String> later = new CompletableFuture<>();
+    flipDuringCommitOf(
+        pay.formatted(1),
+        "t",
+        () -> {
+          two.must("SELECT count(*) FROM t");
+          var _ = two.start(pay.formatted(2)).thenAccept(later::complete);
+          Futures.awaitFor(later, TimeUnit.MILLISECONDS.toNanos(100));
+        });
+    assertThat(later.join()).doesNotStartWith("error");
+    assertThat(one.must("SELECT count(*), max(id) FROM log")).isEqualTo("5|5");
+  }
+
+  @Test
   void aPieceWhoseSequenceOthersUse() {
     String add = "INSERT INTO log DEFAULT VALUES";
     String piece = add + "; " + add;
@@ -91,6 +121,10 @@ class DrawsThroughFlipsTest extends TappedCluster {
   }
 
   private void flipDuringCommitOf(String sql, String table) {
+    flipDuringCommitOf(sql, table, () -> {});
+  }
+
+  private void flipDuringCommitOf(String sql, String table, Runnable afterFlip) {
     AtomicBoolean armed = new AtomicBoolean(true);
     List<Tap.Trap> traps =
         Stream.of("engine-a-1", "engine-a-2", "engine-b-1", "engine-b-2")
@@ -102,6 +136,7 @@ class DrawsThroughFlipsTest extends TappedCluster {
         .join();
     armed.set(false);
     flip(table);
+    afterFlip.run();
     traps.forEach(Tap.Trap::open);
     assertThat(write.join()).doesNotStartWith("error");
   }

@@ -42,7 +42,7 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     }
     if (run.hasAnswers()) {
       run.tables().forEach(PieceTable::publish);
-      run.noteMarks(serials.marks());
+      run.noteMarks(serials.marksOf(piece.piece()));
     } else {
       serials.backToMark();
     }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +23,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.sequence.SequenceLeases;
 import turntable.engine.sequence.Taken;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
 import turntable.engineapi.SequenceProtocol.Claimant;
@@ -78,6 +81,10 @@ final class Serials {
 
   private final SequenceLeases leases;
   private final Map<Long, Supply> supplies = new ConcurrentHashMap<>(2);
+
+  /** Of the tables of the pieces that have used values. */
+  private final Set<Claimant> routes = new HashSet<>(4);
+
   private boolean guessesFar;
   private boolean knownWrong;
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
@@ -138,6 +145,7 @@ final class Serials {
   void rewind() {
     guessesFar = false;
     knownWrong = false;
+    routes.clear();
     supplies.values().forEach(supply -> supply.used = 0);
   }
 
@@ -176,15 +184,25 @@ final class Serials {
         .anyMatch(supply -> supply.used > Math.max(supply.usedAtMark, supply.drawnCount));
   }
 
-  /** For the sequences that the last piece has used. */
-  List<Mark> marks() {
+  /** For the sequences that this piece, the last to run, has used. */
+  List<Mark> marksOf(Piece piece) {
     List<Mark> marks = new ArrayList<>(supplies.size());
     supplies.forEach((id, supply) -> {
       if (supply.used > supply.usedAtMark) {
         marks.add(new Mark(id, supply.used));
       }
     });
+    if (!marks.isEmpty()) {
+      for (Piece.Table table : piece.tables()) {
+        routes.add(new Claimant(table.id(), table.target().head().route().epoch()));
+      }
+    }
     return marks;
+  }
+
+  private boolean isAdmitted() {
+    return supplies.values().stream()
+        .allMatch(supply -> supply.undrawn() <= 0 || leases.admits(supply.sequence.id(), routes));
   }
 
   /** For a run whose answers may reach its client. Any thread may call it. */
@@ -237,7 +255,7 @@ final class Serials {
 
   /** Draws the guessed values if they are right and take no trip. Otherwise it draws none. */
   boolean drawIfInHand() {
-    if (knownWrong || guessesFar) {
+    if (knownWrong || guessesFar || !isAdmitted()) {
       return false;
     }
     Map<Supply, Taken> all = new LinkedHashMap<>(2);
@@ -259,6 +277,9 @@ final class Serials {
 
   /** Starts to draw the values that were guessed. The result waits, and tells if all were right. */
   BooleanSupplier drawGuessed(Supplier<List<EntryChange>> premises) {
+    if (!isAdmitted()) {
+      throw AgainException.overtaken();
+    }
     boolean mayBeRight = !knownWrong && !guessesFar;
     List<CompletableFuture<Boolean>> right = new ArrayList<>(2);
     for (Supply supply : supplies.values()) {
