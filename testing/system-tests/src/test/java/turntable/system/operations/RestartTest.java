@@ -66,12 +66,15 @@ class RestartTest {
       execute(
           other,
           "CREATE TABLE counts (id int PRIMARY KEY, n int); INSERT INTO counts VALUES (1, 0), (2, 0), (3, 0)");
+      execute(other, "CREATE SEQUENCE once");
       execute(
           open,
           "BEGIN; UPDATE counts SET n = 5 WHERE id = 2; SAVEPOINT s; UPDATE counts SET n = 6 WHERE id = 3");
+      // A proxy would take over the rows of a cursor that uses no sequence.
       execute(
           open,
-          "DECLARE streamed NO SCROLL CURSOR FOR SELECT g FROM counts, generate_series(1, 500000) g WHERE id = 2; MOVE 1 IN streamed");
+          "DECLARE streamed NO SCROLL CURSOR FOR SELECT g FROM counts, generate_series(1, 500000) g"
+              + " WHERE id = 2 AND (SELECT nextval('once')) > 0; MOVE 1 IN streamed");
       List<Long> oldProcesses = processes(cluster);
       List<Future<Integer>> clients =
           IntStream.range(0, 4)
