@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.protocol.Request.Submit;
+import turntable.catalog.state.Command;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Reply;
@@ -206,12 +208,19 @@ class FailuresTest extends TappedCluster {
         : reply instanceof Reply.Written written && written.staged() == null;
   }
 
+  private static boolean isCommit(Object sent) {
+    return sent instanceof Submit submit
+        && submit.commands().list().stream()
+            .anyMatch(each -> each instanceof Command.Write || each instanceof Command.WriteUnderLocks);
+  }
+
   @Test
   void aLargeWriteOvertakenJustBeforeItsCommitCatchesUpAgain() {
     one.must("INSERT INTO t SELECT i, 0 FROM generate_series(3, 9000) i", "CREATE SEQUENCE runs");
-    Tap.Trap frozen = tap("proxy-1").holdRequest(sent -> sent.toString().contains("Part["));
+    Tap.Trap frozen = tap("proxy-1").holdRequest(FailuresTest::isCommit);
     CompletableFuture<String> write = one.start("UPDATE t SET v = v + (SELECT nextval('runs'))");
     frozen.awaitSprung();
+    assertThat(two.must("SELECT last_value, is_called FROM runs")).isEqualTo("1|t");
     tap("proxy-1")
         .whileFrozen(() ->
             two.must(
