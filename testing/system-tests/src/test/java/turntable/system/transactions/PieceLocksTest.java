@@ -112,13 +112,30 @@ class PieceLocksTest extends TappedCluster {
             message instanceof Request request && request.work() instanceof Request.Write);
   }
 
+  /** A table's id chooses its writer, and a piece has two writers at most. */
+  private void createLateAtWriterOfLog(String engine) {
+    AtomicInteger atOneWriter =
+        tap("proxy-2")
+            .count(message ->
+                message instanceof Request request
+                    && request.work() instanceof Request.RunPiece work
+                    && work.piece().partner() == null);
+    for (int tries = 0; atOneWriter.get() == 0; tries++) {
+      assertThat(tries).isLessThan(40);
+      two.must(
+          "DROP TABLE IF EXISTS late",
+          "CREATE TABLE late (id int PRIMARY KEY, account int REFERENCES t INITIALLY DEFERRED)",
+          "ALTER TABLE late SET ENGINE " + engine,
+          "DELETE FROM log WHERE id = 0; DELETE FROM late WHERE id = 0");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void oneThatChangesNothingIsAnsweredAsAPiece(String engineOfLog) {
-    one.must(
-        "ALTER TABLE log SET ENGINE " + engineOfLog,
-        "CREATE TABLE late (id int PRIMARY KEY, account int REFERENCES t INITIALLY DEFERRED)",
-        PAY);
+    one.must("ALTER TABLE log SET ENGINE " + engineOfLog);
+    createLateAtWriterOfLog(engineOfLog);
+    one.must(PAY);
     AtomicInteger apart = countSingleStatements("proxy-1");
     one.must("BEGIN; " + PAY + "; INSERT INTO late VALUES (1, 9); ROLLBACK");
     assertThat(one.run(ADD + "; INSERT INTO log (account) VALUES (9)")).isEqualTo("error 23503");
@@ -340,6 +357,27 @@ class PieceLocksTest extends TappedCluster {
     assertThat(one.must(add)).isEqualTo("6");
     two.must("ALTER TABLE own SET ENGINE a");
     assertThat(one.must(add)).isEqualTo("8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO log (account) VALUES (9); COMMIT", "INSERT INTO log (v) VALUES (0); ROLLBACK"})
+  void aFlipSkipsNoValueThatAnUndonePieceDrewAtItsSecondWriter(String end) {
+    one.must("ALTER TABLE log SET ENGINE b", PAY);
+    List<Tap.Trap> traps =
+        ENGINE_A.stream()
+            .map(node ->
+                tap(node)
+                    .holdRequest(
+                        message -> message instanceof Partnership.Turn turn && turn.draws()))
+            .toList();
+    CompletableFuture<String> piece = one.start("BEGIN; " + ADD + "; " + end);
+    awaitAny(traps, piece);
+    assertThat(piece).isNotDone();
+    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = 7 WHERE id = 2", "GRANT SELECT ON t TO PUBLIC");
+    traps.forEach(Tap.Trap::open);
+
+    piece.join();
+    assertThat(two.must("SELECT nextval('log_id_seq')")).isEqualTo("3");
   }
 
   @Test

@@ -219,7 +219,7 @@ final class GuestBatch {
         .count();
   }
 
-  /** Even a piece that wrote nothing is answered only if its commit was made. */
+  /** A piece that has changed nothing commits too, and its client sees no value unless it has. */
   private void settleDraws(Partnership.End end) {
     Set<Long> made = end.commits().stream().map(Partnership.Made::id).collect(Collectors.toSet());
     runs.forEach((id, run) -> {
