@@ -211,7 +211,8 @@ class FailuresTest extends TappedCluster {
   private static boolean isCommit(Object sent) {
     return sent instanceof Submit submit
         && submit.commands().list().stream()
-            .anyMatch(each -> each instanceof Command.Write || each instanceof Command.WriteUnderLocks);
+            .anyMatch(
+                each -> each instanceof Command.Write || each instanceof Command.WriteUnderLocks);
   }
 
   @Test

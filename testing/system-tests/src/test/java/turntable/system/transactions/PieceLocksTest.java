@@ -360,7 +360,11 @@ class PieceLocksTest extends TappedCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO log (account) VALUES (9); COMMIT", "INSERT INTO log (v) VALUES (0); ROLLBACK"})
+  @ValueSource(
+      strings = {
+        "INSERT INTO log (account) VALUES (9); COMMIT",
+        "INSERT INTO log (v) VALUES (0); ROLLBACK"
+      })
   void aFlipSkipsNoValueThatAnUndonePieceDrewAtItsSecondWriter(String end) {
     one.must("ALTER TABLE log SET ENGINE b", PAY);
     List<Tap.Trap> traps =
@@ -373,7 +377,10 @@ class PieceLocksTest extends TappedCluster {
     CompletableFuture<String> piece = one.start("BEGIN; " + ADD + "; " + end);
     awaitAny(traps, piece);
     assertThat(piece).isNotDone();
-    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = 7 WHERE id = 2", "GRANT SELECT ON t TO PUBLIC");
+    two.must(
+        "ALTER TABLE t SET ENGINE b",
+        "UPDATE t SET v = 7 WHERE id = 2",
+        "GRANT SELECT ON t TO PUBLIC");
     traps.forEach(Tap.Trap::open);
 
     piece.join();
