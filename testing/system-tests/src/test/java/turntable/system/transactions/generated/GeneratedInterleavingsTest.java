@@ -58,13 +58,23 @@ class GeneratedInterleavingsTest {
 
   @Test
   void soTheyDoByEveryDetour(@TempDir Path root) throws IOException {
-    List<Detour> detours = Detour.chosen();
+    List<Detour> detours =
+        Detour.chosen().stream().filter(detour -> detour != Detour.REPEATED).toList();
     play(
         root,
         Integer.getInteger("interleavings.count", 128),
         scripts((seed, themes, upsets) ->
             Generator.script(seed, themes, upsets, false)
                 .by(detours.get((int) (seed % detours.size())))));
+  }
+
+  @Test
+  void soTheyDoWithReadsInBatches(@TempDir Path root) throws IOException {
+    play(
+        root,
+        Integer.getInteger("interleavings.count", 32),
+        scripts((seed, themes, upsets) ->
+            Generator.script(seed, themes, upsets, false).by(Detour.REPEATED)));
   }
 
   private interface Source {
