@@ -21,10 +21,11 @@ The early read moved into the round, and its old classes are gone. The result ca
 - A plan that was bound again, after a schema change or an eviction, never ran in a batch again. Its shape was looked up on the statement, where it is only noted the first time that a table is reported. `EarlyReadsTest` showed it.
 - The first random test of requests took PostgreSQL as its oracle, and stopped at two old differences in messages around errors. It now compares with a session on the general path, message by message.
 - Repeating each case's queries showed that PostgreSQL computes a select list once more after a set-returning function's last row. That is now in the manual.
+- Batches first went past two guards of the general path: the bound on slow reads, and the rule that a statement under which two nodes have died goes to no third.
 - The changed schedule made simulation seed 81 fail, through an old fault of early writes.
 
 A tester who had not written it found no fault in 49,000 random requests, a rolling restart, freezes and a kill. Quarantines and cancels of a running read were not tried on real processes.
 
 ## Not built
 
-Writes, drivers' catalog queries, fused aggregates, and sockets that wake nobody while they rest. [Where the time goes](../runs/where-time-goes.md) has the figures.
+Writes, drivers' catalog queries, fused aggregates, and sockets that wake nobody while they rest. The gain so far is about a tenth: see [where the time goes](../runs/where-time-goes.md).

@@ -7,3 +7,72 @@ Short reads now run in batches, and the machine that builds them is too busy to 
 1. Where the main job's time goes at its full size: 40,000 tables and 9,000 connections.
 2. What a statement costs at a high rate, beside a4f7e0ac, and what gives out first.
 3. Why six timed runs at 40,000 statements/s, of both builds, did not end within 300 s.
+
+The machine had 32 AMD EPYC cores without AVX-512, and 62 GiB. It seems slower than the machines of earlier runs, so compare only within this page.
+The build had reads in batches, leased sequences and the 4 ms log turn, but not the fixes that followed this run.
+
+## The main job at full size
+
+One run: 40,000 tables, 9,000 connections, 2,500 statements/s. All 231,948 answers were right. It was one machine, so the phases count tables and not machines.
+
+| | Measured | The limit, and how it was counted |
+| --- | --- | --- |
+| The whole move | 39.0 s | About 5 s. Engine B used 130 core-seconds more than before the move, and 24 cores were idle. The 45 flips are one log entry each. |
+| Checks and the rehearsal on B, until the first flip | 16.7 s | The rehearsal is set to last 15 s |
+| 5% of the tables have moved | 23.0 s | Waves are set a second apart until then |
+| Half | 31.5 s | |
+| 90% | 36.4 s | Waves of 1,000 are set a quarter of a second apart |
+| The last table; the long tail | 37.5 s; 1.1 s | The last ones were simply in the last waves |
+| Short reads, p50 / p99 | 0.69 / 2.2 ms | Not counted |
+| Short writes | 2.9 / 7.3 ms | Not counted |
+| Dashboards | 1.0 / 4.8 ms | Not counted |
+| All short statements, p99 during / before the move | 5.2 / 4.1 ms | |
+| Within 1 s of their table's flip, p99 / worst | 6.8 / 17 ms | |
+| The 32 cores during the move | Nodes computing 18%, nodes in the kernel 8%, the generator 2%, waiting for the disk 0.6%, idle 73% | |
+
+The shares come from `/proc`, over the whole move. Time in the kernel was not split here; in the profile below most of it is sending and wake-ups. Threads waited for a core for under 1% of the machine's time.
+
+**The move mostly waits, and on purpose:** about 31 of its 39 seconds are the rehearsal and the pauses between waves. It takes eight times its limit. To shorten it, the pace must follow the clients' waits and not the clock.
+**The slowest 1% are writes.** During the move 58% of them were transfers that go statement by statement, 32% other writes, and 6% reads. Batches of reads cannot change that.
+
+## At 20,000 statements/s
+
+2,000 tables and 600 connections, 30 s of warm-up, three runs of each build in turn. The real driver kept one connection in 16. No answer was wrong.
+
+| | This build | a4f7e0ac |
+| --- | --- | --- |
+| All nodes' processor time for a statement before the move, µs | 675; 693; 602 | 708; 722; 718 |
+| Of that, proxies | 286; 325; 253 | 325; 333; 333 |
+| Engine A | 241; 226; 215 | 217; 226; 223 |
+| The catalog | 111; 111; 102 | 132; 130; 134 |
+| Short p99 before the move, ms | 29; 15; 9.9 | 9.8; 13; 8.7 |
+| **Short p99 during the move** | **31; 60; 51** | **26; 22; 19** |
+| Median write before the move | 8.5; 6.5; 5.4 | 4.4; 5.3; 4.6 |
+| Cores that the host withheld before the move | 2.8; 1.5; 0.4 | 0.4; 1.1; 0.8 |
+
+The second run of this build was profiled for 8 s of its move. The generator was late by up to a third of the p99.
+
+**Batches saved about a tenth, and not the half that the prototype did. The p99 during the move got worse.** Four statements in five ran in a batch.
+The worst seconds are the first and the last of a move, in both builds. Why they are worse now was not traced.
+The longer log turn saves a sixth of the catalog's time, and is the likely cause of the slower writes. The two changes were not timed apart.
+
+| A proxy's time, by async-profiler during the move | Share |
+| --- | --- |
+| The compiler, still at work after 45 s | 17% |
+| The general path: writes, their transactions, and drivers' catalog queries, which alone are 5% | 20% |
+| Waiting for and reading sockets, and decoding replies | 14% |
+| Sending to engines and the catalog | 10% |
+| Sending to clients | 7% |
+| Reading requests and finding decisions | 5% |
+| The rest of an answer: statistics, samples and the session's state | 5% |
+
+A round takes about 20 statements in each proxy. They are divided among several loops, two engine nodes, and light and heavy reads, so we infer that a batch holds one or two. Its size was not measured.
+In engine A, 36% is the queries' own work, most of it in dashboards, and another 12% the compiler.
+
+**What stands in the way,** by these figures: packets for each statement, which only larger batches can cut; writes and catalog queries on the general path; and dashboards' aggregates.
+
+At 40,000/s both builds fell 8 to 15 s behind while cold, and never caught up, with about a fifth of the machine idle. That was one run each, and the generator may have been the limit.
+
+## The runs that did not end
+
+The generator had stopped. Its lanes took a monitor that their own virtual threads also waited for, and the JVM passed it to one of those. A lane's tasks now run in a virtual thread too.
