@@ -73,6 +73,17 @@ In engine A, 36% is the queries' own work, most of it in dashboards, and another
 
 At 40,000/s both builds fell 8 to 15 s behind while cold, and never caught up, with about a fifth of the machine idle. That was one run each, and the generator may have been the limit.
 
+## Reads by key, and untidy payments
+
+| | This build | a4f7e0ac |
+| --- | --- | --- |
+| Prepared reads by key, 128 clients of pgbench, three runs of 6 s in turn | 146,700; 111,500; 167,300 a second | 123,300; 116,000; 96,100 |
+| Their processor time, µs | 115; 137; 104 | 146; 152; 175 |
+| Untidy payments in one piece, offered 2,500/s with no added delay, one run after 8 s of warm-up | 2,071 a second | 77 |
+| The same through flips | 813 | 56 |
+
+Payments fell up to 15 s behind, with 23 cores idle, so they wait for each other. For what, was not traced. None was wrong.
+
 ## The runs that did not end
 
 The generator had stopped. Its lanes took a monitor that their own virtual threads also waited for, and the JVM passed it to one of those. A lane's tasks now run in a virtual thread too.

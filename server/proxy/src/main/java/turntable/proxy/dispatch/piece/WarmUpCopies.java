@@ -48,18 +48,17 @@ final class WarmUpCopies {
   void offer(TableHead table, Function<Member, @Nullable Request> copy) {
     AtomicInteger count = counts.get(table.id(), _ -> new AtomicInteger());
     if (count.incrementAndGet() > BUSY && places.tryAcquire()) {
-      Thread.startVirtualThread(
-          () -> {
-            try {
-              if (!send(table, copy)) {
-                count.set(Integer.MIN_VALUE);
-              }
-            } catch (RpcException _) {
-              count.set(0);
-            } finally {
-              places.release();
-            }
-          });
+      Thread.startVirtualThread(() -> {
+        try {
+          if (!send(table, copy)) {
+            count.set(Integer.MIN_VALUE);
+          }
+        } catch (RpcException _) {
+          count.set(0);
+        } finally {
+          places.release();
+        }
+      });
     }
   }
 
