@@ -16,7 +16,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.system.Polling;
 import turntable.system.ProcessCluster;
@@ -26,6 +29,7 @@ import turntable.system.ToleratesPauses;
 
 /** The command {@code adopt} and its tables, with DuckDB over PyIceberg's rows as the oracle. */
 @ToleratesPauses
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class AdoptedTablesTest {
   private static final List<String> QUERIES =
       List.of(
@@ -269,6 +273,7 @@ final class AdoptedTablesTest {
   }
 
   @Test
+  @Order(Order.DEFAULT + 1) // The catalog deletes the table's files, which fails any later check.
   void aTableThatIsTakenOverGetsKeysAfterItsCatalogForgetsIt() {
     lake.run("create('forgotten.t', batch(0))");
     lake.adopt(cluster, "forgotten.t").checked();
