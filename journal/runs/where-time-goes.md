@@ -79,10 +79,10 @@ At 40,000/s both builds fell 8 to 15 s behind while cold, and never caught up, w
 | --- | --- | --- |
 | Prepared reads by key, 128 clients of pgbench, three runs of 6 s in turn | 146,700; 111,500; 167,300 a second | 123,300; 116,000; 96,100 |
 | Their processor time, µs | 115; 137; 104 | 146; 152; 175 |
-| Untidy payments in one piece, offered 2,500/s with no added delay, one run after 8 s of warm-up | 2,071 a second | 77 |
-| The same through flips | 813 | 56 |
+| Untidy payments in one piece, offered 2,500/s with no added delay, three runs in turn after 8 s of warm-up | 2,071; 1,455; 1,473 a second | 77; 102; 91 |
+| The same through flips | 813; 460; 659 | 56; 96; 86 |
 
-Payments fell up to 15 s behind, with 23 cores idle, so they wait for each other. For what, was not traced. None was wrong.
+Payments fell up to 21 s behind, with 23 cores idle in the first run, so they wait for each other. For what, was not traced. None was wrong.
 
 ## The runs that did not end
 
