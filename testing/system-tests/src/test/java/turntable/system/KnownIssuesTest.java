@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -19,14 +21,16 @@ class KnownIssuesTest {
       Pattern.compile("(?m)(?:^== open |^ *@ExpectedToFail\\(\\s*(?:value = )?\")([a-z0-9-]+)");
 
   @Test
-  void theReadmeListsExactlyTheExpectedFailures() throws IOException {
+  void theManualListsEachExpectedFailureOnce() throws IOException {
     Set<String> marked = new TreeSet<>();
     try (Stream<Path> modules = Files.find(ROOT, 4, (path, _) -> path.endsWith("src/test"))) {
       for (Path tests : modules.toList()) {
         marked.addAll(marksUnder(tests));
       }
     }
-    assertThat(names(LINE, ROOT.resolve("README.md"))).containsExactlyInAnyOrderElementsOf(marked);
+    List<String> listed = new ArrayList<>(names(LINE, ROOT.resolve("README.md")));
+    listed.addAll(names(LINE, ROOT.resolve("docs/known-issues.md")));
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(marked);
   }
 
   private static Set<String> marksUnder(Path tests) throws IOException {
