@@ -70,7 +70,10 @@ class RestartTest {
       execute(
           open,
           "BEGIN; UPDATE counts SET n = 5 WHERE id = 2; SAVEPOINT s; UPDATE counts SET n = 6 WHERE id = 3");
-      // A proxy would take over the rows of a cursor that uses no sequence.
+      // The proxy takes over the rows of the first cursor. The second keeps its engine node.
+      execute(
+          open,
+          "DECLARE plain NO SCROLL CURSOR FOR SELECT g FROM counts, generate_series(1, 500000) g WHERE id = 2; MOVE 1 IN plain");
       execute(
           open,
           "DECLARE streamed NO SCROLL CURSOR FOR SELECT g FROM counts, generate_series(1, 500000) g"
@@ -111,8 +114,10 @@ class RestartTest {
         assertThatThrownBy(() -> slow.execute("SELECT pg_sleep(60)"))
             .hasMessageContaining("due to user request");
       }
-      assertThat(TextRows.of(open, "FETCH ABSOLUTE 500000 IN streamed"))
-          .containsExactly(List.of("500000"));
+      for (String cursor : List.of("plain", "streamed")) {
+        assertThat(TextRows.of(open, "FETCH ABSOLUTE 500000 IN " + cursor))
+            .containsExactly(List.of("500000"));
+      }
       execute(open, "ROLLBACK TO s");
       assertThat(TextRows.of(other, "SELECT id FROM counts WHERE id > 1 FOR UPDATE SKIP LOCKED"))
           .containsExactly(List.of("3"));

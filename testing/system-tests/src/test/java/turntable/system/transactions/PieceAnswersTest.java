@@ -255,22 +255,25 @@ class PieceAnswersTest {
       }
       List<String> statements = transactions.apply(random, round);
       String body = String.join("; ", statements);
-      String end = round % 6 == 5 ? "ROLLBACK" : "COMMIT";
-      String sql =
-          random.nextBoolean() && end.equals("COMMIT") ? body : "BEGIN; " + body + "; " + end;
-      List<String> expected = answers(oracle, List.of(sql));
-      assertThat(answers(whole, List.of(sql))).as(sql).isEqualTo(expected);
-      List<String> apart =
-          answers(
-              stepwise,
-              Stream.of(List.of("BEGIN"), statements, List.of(end)).flatMap(List::stream).toList());
-      assertThat(apart.size() == expected.size() ? apart : apart.subList(1, apart.size() - 1))
-          .as(sql)
-          .isEqualTo(expected);
-      String drawn = "SELECT p.last_value, e.last_value FROM payments_id_seq p, entries_id_seq e";
-      assertThat(clients.stream().map(client -> client.must(drawn)))
-          .as(sql + expected)
-          .containsOnly(clients.getFirst().must(drawn));
+      boolean bare = random.nextBoolean();
+      for (String end : round % 6 == 5 ? List.of("ROLLBACK", "COMMIT") : List.of("COMMIT")) {
+        String sql = bare && end.equals("COMMIT") ? body : "BEGIN; " + body + "; " + end;
+        List<String> expected = answers(oracle, List.of(sql));
+        assertThat(answers(whole, List.of(sql))).as(sql).isEqualTo(expected);
+        List<String> apart =
+            answers(
+                stepwise,
+                Stream.of(List.of("BEGIN"), statements, List.of(end))
+                    .flatMap(List::stream)
+                    .toList());
+        assertThat(apart.size() == expected.size() ? apart : apart.subList(1, apart.size() - 1))
+            .as(sql)
+            .isEqualTo(expected);
+        String drawn = "SELECT p.last_value, e.last_value FROM payments_id_seq p, entries_id_seq e";
+        assertThat(clients.stream().map(client -> client.must(drawn)))
+            .as(sql + expected)
+            .containsOnly(clients.getFirst().must(drawn));
+      }
     }
     for (String table : TABLES) {
       String rows = "SELECT t::text FROM " + table + " t ORDER BY t::text COLLATE \"C\"";
