@@ -37,3 +37,17 @@ A model of the schedule gives about 950 s for that. The whole simulation then pa
 
 **What is left.** Thirteen minutes need the idle half of the pinned cores. The simulation, the models and the linter could use it at the lowest priority, on the cores of tests that start no process.
 That was not tried, since it brings back the neighbours that the old failures were blamed on. Tests of processes passed on four or five cores where they have six, but some were then 98% busy.
+
+## At 1,230 s
+
+A full run shortly before a2096d5e had no critical path. Its tasks held 36,700 of 39,400 core-seconds and used 21,100, so only holding less shortens it: 32 core-seconds are one second.
+These figures come from a model of the scheduler, fed with that run's times and 12% of noise. It gives 1,207 s for the run as it was.
+
+| Change | The model's mean | Taken |
+| --- | --- | --- |
+| The 60 seeds of a stuttering engine node in three parts. That one JVM ran for 558 s, and kept eight cores for 200 s after the class's other tests. | 1,163 s, if the class then takes 390 s | Yes |
+| Starting by cores times seconds, or the widest first | 1,259 s and 1,276 s | No |
+| Fresh `class-times`, for the order alone | 1,202 s | No |
+
+What stands in the way is that tests with real time limits use 40 to 55% of their cores. Three cores in place of four for those that start no process would save about 30 s, and the linter and the models on borrowed cores at most 40 s.
+Both bring tests nearer to their limits, so they need a series of full runs first.

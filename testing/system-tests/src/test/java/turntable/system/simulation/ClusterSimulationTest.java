@@ -242,11 +242,14 @@ class ClusterSimulationTest {
     assertBriefStalls(simulate(Drills.class, 0, 10, "SLOW_LINKS ZONE_AND_PROXY"));
   }
 
-  /** A wait for that node at a flip shows in only about one seed of five. */
-  @Test
-  void writesLeaveAnEngineNodeThatStutters() throws Exception {
-    String line = simulate(Drills.class, 0, 60, "STUTTER ENGINE_A").getLast();
-    assertThat(Integer.parseInt(line.split(" ", -1)[3])).isLessThan(200);
+  /**
+   * A wait for that node at a flip shows in only about one seed of five. The 60 seeds run in parts,
+   * side by side.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 40})
+  void writesLeaveAnEngineNodeThatStutters(int first) throws Exception {
+    assertBriefStalls(simulate(Drills.class, first, 20, "STUTTER ENGINE_A"));
   }
 
   @Test
