@@ -19,11 +19,9 @@ public record ReadBatch(
   /** The cluster version from which every node knows batches. */
   public static final int SINCE = 7;
 
-  /** The reply has at least one answer. */
   public static final Method<ReadBatch, Answers> RUN =
       Method.of("engine.readBatch", ReadBatch.class, Answers.class).perLoop();
 
-  /** Further answers. There are none if the node has forgotten the batch. */
   public static final Method<EngineProtocol.Id, Answers> REST =
       Method.of("engine.restOfBatch", EngineProtocol.Id.class, Answers.class).perLoop();
 
@@ -50,7 +48,7 @@ public record ReadBatch(
   @SuppressWarnings("ArrayRecordComponent")
   public record Slot(PlanHash table, long version, byte @Nullable [] encoded) {}
 
-  public record Answers(List<Answer> ready) {}
+  public record Answers(List<Answer> ready) implements BatchReply<Answer> {}
 
   public enum Outcome {
     ANSWERED,
@@ -70,7 +68,8 @@ public record ReadBatch(
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Answer(
-      int place, Outcome outcome, byte[] dataRows, int rows, long[] versions, int micros) {
+      int place, Outcome outcome, byte[] dataRows, int rows, long[] versions, int micros)
+      implements BatchReply.Placed {
     public static Answer declined(int place, Outcome why) {
       return new Answer(place, why, new byte[0], 0, new long[0], 0);
     }

@@ -2,18 +2,13 @@ package turntable.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import turntable.engine.run.BatchedRead;
 import turntable.engine.run.Services;
 import turntable.engineapi.ReadBatch;
@@ -47,9 +42,7 @@ final class ReadBatches {
   private final Services services;
   private final Costs costs;
 
-  /** Those that have been answered in part. */
-  private final Cache<Long, Run> unfinished =
-      Caffeine.newBuilder().expireAfterWrite(LONGEST).executor(Runnable::run).build();
+  private final BatchReplies<Answer, Answers> replies = new BatchReplies<>(Answers::new, LONGEST);
 
   ReadBatches(Services services, Costs costs) {
     this.services = services;
@@ -59,12 +52,7 @@ final class ReadBatches {
   /** An engine that computes on threads of its own declines them all. */
   void serve(Transport transport, boolean declines) {
     transport.serve(ReadBatch.RUN, batch -> declines ? decline(batch) : new Run(batch).start());
-    transport.serve(
-        ReadBatch.REST,
-        batch -> {
-          Run run = unfinished.asMap().remove(batch.request());
-          return run == null ? completedFuture(new Answers(List.of())) : run.more();
-        });
+    transport.serve(ReadBatch.REST, replies::rest);
   }
 
   private static CompletableFuture<Answers> decline(ReadBatch batch) {
@@ -80,52 +68,17 @@ final class ReadBatches {
     private final AtomicInteger taken = new AtomicInteger();
     private volatile boolean isSplit;
 
-    // Guarded by this.
-    private List<Answer> ready = new ArrayList<>();
-    private int untold;
-    private @Nullable CompletableFuture<Answers> asked;
+    private final BatchReplies<Answer, Answers>.OfBatch answers;
 
     Run(ReadBatch batch) {
       this.batch = batch;
-      this.untold = batch.reads().size();
+      this.answers = replies.open(batch.id(), batch.reads().size());
     }
 
     CompletableFuture<Answers> start() {
-      CompletableFuture<Answers> first = more();
+      CompletableFuture<Answers> first = answers.next();
       new Worker(this).start();
       return first;
-    }
-
-    CompletableFuture<Answers> more() {
-      CompletableFuture<Answers> reply = new CompletableFuture<>();
-      synchronized (this) {
-        asked = reply;
-      }
-      tell();
-      return reply;
-    }
-
-    synchronized void add(Answer answer) {
-      ready.add(answer);
-    }
-
-    void tell() {
-      CompletableFuture<Answers> reply;
-      List<Answer> answers;
-      synchronized (this) {
-        if (asked == null || ready.isEmpty()) {
-          return;
-        }
-        reply = asked;
-        answers = ready;
-        asked = null;
-        ready = new ArrayList<>();
-        untold -= answers.size();
-        if (untold > 0) {
-          unfinished.put(batch.id(), this);
-        }
-      }
-      reply.complete(new Answers(answers));
     }
 
     Share shareAt(int place) {
@@ -174,7 +127,7 @@ final class ReadBatches {
       memory.pauseBy(this::pause);
       sliceStart = System.nanoTime();
       boolean _ = Resources.withoutHelpers(() -> memory.computing(this::readInTurn));
-      run.tell();
+      run.answers.tell();
     }
 
     private boolean readInTurn() {
@@ -200,7 +153,7 @@ final class ReadBatches {
         if (answer.outcome() == ReadBatch.Outcome.ANSWERED) {
           costs.countRead(run.batch.position() == 0);
         }
-        run.add(answer);
+        run.answers.add(answer);
       }
       return true;
     }
@@ -239,14 +192,14 @@ final class ReadBatches {
         leaveTheRest();
       }
       if (!run.batch.heavy() || run.isSplit) {
-        run.tell();
+        run.answers.tell();
       }
     }
 
     private void leaveTheRest() {
       if (takesMore.compareAndSet(true, false)) {
         run.isSplit = true;
-        run.tell();
+        run.answers.tell();
         new Worker(run).start();
       }
     }

@@ -5,18 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
-import turntable.controlapi.Caller;
-import turntable.controlapi.Quarantine;
 import turntable.engineapi.Call;
 import turntable.engineapi.ReadBatch;
 import turntable.engineapi.ReadBatch.Answer;
@@ -26,32 +21,16 @@ import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.fleet.SlowReads;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.dispatch.statement.Shipment;
-import turntable.proxy.dispatch.statement.Statement;
-import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.plan.Shortcut;
-import turntable.proxy.session.Services;
-import turntable.proxy.session.Session;
-import turntable.proxy.settings.Values;
-import turntable.proxy.statistics.Line;
 
 /**
  * One query on its way through a round. Its rows leave only if they were read at the versions of
  * its read point, and the read point has the definitions under which it was chosen.
  */
-final class BatchedRead {
+final class BatchedRead extends BatchedStatement {
   /** Where it runs. */
   record Target(Engine engine, Member node, Shipment shipment) {}
-
-  final Desk desk;
-  final ClientRequest request;
-  final long[] tableIds;
-  final long startedAt = System.nanoTime();
-
-  Reception.@Nullable Place place;
-
-  /** Null until it has been confirmed. */
-  @Nullable ReadPoint point;
 
   /** Null unless it has been sent, and the answer is awaited or in {@link #early}. */
   @Nullable Target target;
@@ -59,81 +38,33 @@ final class BatchedRead {
   /** Whether it was sent before its read point came. */
   boolean isEarly;
 
-  /** A node that vanished while it had the read. */
-  @Nullable Member lost;
-
   @Nullable Answer early;
   boolean resendsTables;
-  boolean hasEnded;
-
-  private final Services services;
-  private final Session session;
-  private final Values settings;
-  private final Decisions.Audience audience;
-  private final Entries entries;
-  private final ClientRequest.Part query;
-  private final Choice choice;
-  private final Decision decision;
-  private final Decision.InZone inZone;
-  private final byte[] parameters;
   private final ResultCache.@Nullable Key cacheKey;
 
   /** About its key, or zero. */
   private long question;
-
-  private DriftGuard.@Nullable Run run;
 
   /** Null unless it has waited long for its engine. */
   private SlowReads.@Nullable Place slow;
 
   /** Throws unless it may run in a batch. */
   BatchedRead(Desk desk, ClientRequest request, Decisions.Audience audience, Entries entries) {
-    this.desk = desk;
-    this.request = request;
-    this.audience = audience;
-    this.entries = entries;
-    services = desk.batches.services;
-    session = desk.session;
-    settings = desk.settings();
-    query = request.last();
-    choice = requireNonNull(query.choice);
-    decision = choice.decision();
-    tableIds = choice.tableIds();
-    Decision.InZone cleared = decision.zones.get(settings.zone());
-    Quarantine quarantine = services.drift().quarantine();
-    if (cleared == null || !cleared.clearance().holdsFor(tableIds, quarantine)) {
-      throw new MissedException(cleared == null ? Miss.NEW : Miss.DRIFT);
-    }
-    inZone = cleared;
-    requireNoQueue();
-    if (!decision.odds.worthTrying()) {
-      throw new MissedException(Miss.SIZE);
-    }
-    decision.model.constantErrors().raise(query.arguments);
-    parameters = turntable.engineapi.Values.encode(query.arguments);
-    cacheKey = settings.resultCache() && dependsOnlyOnRows() ? cacheKey(quarantine) : null;
-  }
-
-  /** Locks on views and partitions are left to the general path, and so is any wait for a lock. */
-  private void requireNoQueue() {
-    boolean locks = request.parts.size() > 1 || session.transaction().inBlock();
-    if (decision.namesOnlyPlainTables
-        ? entries.hasMarks() && Arrays.stream(tableIds).anyMatch(entries::isMarked)
-        : locks || entries.hasMarks()) {
-      throw new MissedException(Miss.DEFINITIONS);
-    }
+    super(desk, request, audience, entries);
+    requireWorthTrying(Miss.SIZE);
+    cacheKey = settings.resultCache() && dependsOnlyOnRows() ? cacheKey() : null;
   }
 
   private boolean dependsOnlyOnRows() {
     return decision.model.route().shortcuts().contains(Shortcut.CACHED_RESULT);
   }
 
-  private ResultCache.Key cacheKey(Quarantine quarantine) {
+  private ResultCache.Key cacheKey() {
     return new ResultCache.Key(
         choice.stamp(),
         new Invocation.Question(
             ByteBuffer.wrap(parameters),
-            query.binary,
+            part.binary,
             settings.zone(),
             settings.intervalStyle(),
             false),
@@ -158,7 +89,7 @@ final class BatchedRead {
   /** What an early read asks its read point about its one row, or zero. */
   long askAboutKey() {
     if (tableIds.length == 1 && choice.slots()[0].worthAskingAboutKey()) {
-      question = decision.statement().asKeyRead().question(tableIds[0], query.arguments);
+      question = decision.statement().asKeyRead().question(tableIds[0], part.arguments);
     }
     return question;
   }
@@ -208,25 +139,6 @@ final class BatchedRead {
             || !desk.batches.links.hasSparkCluster());
   }
 
-  /** Whether the definitions have changed since it was chosen. */
-  boolean isStaleAt(ReadPoint confirmed) {
-    return entries.definitionsAt() < confirmed.definitionsAt();
-  }
-
-  void confirm(ReadPoint confirmed) {
-    for (KnownTable table : choice.slots()) {
-      if (!confirmed.hasAsDefinedAt(table.relation.id(), table.item.entry().definedAt())) {
-        throw new MissedException(Miss.DEFINITIONS);
-      }
-      table.note(headOf(table, confirmed));
-    }
-    point = confirmed;
-  }
-
-  private static TableHead headOf(KnownTable table, ReadPoint point) {
-    return requireNonNull(point.tables().get(table.relation.id()));
-  }
-
   private TableHead largestAtPoint() {
     ReadPoint confirmed = requireNonNull(point);
     return requireNonNull(largest(table -> headOf(table, confirmed)));
@@ -243,12 +155,6 @@ final class BatchedRead {
     return found;
   }
 
-  ReadBatch.Manner manner() {
-    Terms terms = settings.terms();
-    return new ReadBatch.Manner(
-        settings.zone().getId(), settings.intervalStyle(), terms.memoryBytes(), terms.share());
-  }
-
   ReadBatch.Read forEngine(int manner) {
     Target to = requireNonNull(target);
     List<ReadBatch.Slot> slots = new ArrayList<>(choice.slots().length);
@@ -260,7 +166,7 @@ final class BatchedRead {
         to.shipment().hash(),
         slots,
         parameters,
-        query.binary,
+        part.binary,
         manner,
         session.transaction().startTime(),
         session.statementTime());
@@ -316,70 +222,13 @@ final class BatchedRead {
   }
 
   private void answer(Chunk rows, @Nullable Engine engine) {
-    long nanos = System.nanoTime() - startedAt;
     long transactionTime = session.transaction().startTime();
     desk.finish(request, tableIds, requireNonNull(point), rows.rows());
-    end();
-    decision.odds.used();
-    Supplier<DriftGuard.Run> whole = () -> wholeRun(transactionTime);
-    // A client that has its answer may ask for the statistics at once.
-    try {
-      record(engine, nanos, rows.rows(), whole);
-    } finally {
-      desk.reply(request, rows.dataRows(), rows.rows(), nanos);
-    }
+    reply(engine, rows, rows.rows(), transactionTime);
   }
 
-  private void record(
-      @Nullable Engine engine, long nanos, int rows, Supplier<DriftGuard.Run> whole) {
-    Line line =
-        services
-            .statistics()
-            .lineOf(
-                decision.statement(),
-                choice.relations(),
-                () -> whole.get().statement(),
-                audience.roleId,
-                session.databaseId());
-    if (engine == null) {
-      line.answeredFromCache(rows);
-    } else {
-      line.ran(engine, nanos, rows);
-    }
-    inZone
-        .clearance()
-        .noteRun(
-            tableIds,
-            engine,
-            nanos / 1_000,
-            whole,
-            () -> new Caller(settings.sessionUser(), settings.get("application_name")));
-  }
-
-  /** As the general path would have had it. Few runs are asked for that. */
-  private DriftGuard.Run wholeRun(long transactionTime) {
-    if (run == null) {
-      Statement statement =
-          choice
-              .plan(services.plans(), desk.batches.decisions.namesOf(audience, entries))
-              .statement();
-      Invocation invocation =
-          new Invocation(
-              query.arguments,
-              query.binary,
-              settings.zone(),
-              settings.intervalStyle(),
-              transactionTime,
-              session.statementTime(),
-              settings.forcedEngine(),
-              session.newCancellation(),
-              null);
-      run = new DriftGuard.Run(statement, invocation, requireNonNull(point));
-    }
-    return run;
-  }
-
-  /** For a read that has been under way for a while. Its like then wait in the proxy. */
+  /** Its like then wait in the proxy. */
+  @Override
   void noteSlow() {
     if (slow == null && target != null && early == null) {
       slow =
@@ -391,31 +240,22 @@ final class BatchedRead {
     }
   }
 
-  private void end() {
-    hasEnded = true;
+  @Override
+  void end() {
+    super.end();
     if (slow != null) {
       slow.leave();
     }
   }
 
-  /** Whether the client has cancelled it, or its time is up. */
-  boolean isCancelled(long now) {
-    long limit = TimeUnit.MILLISECONDS.toNanos(settings.statementMillis());
-    if (limit > 0 && now - startedAt > limit) {
-      session.cancel("statement timeout");
-    }
-    return session.clock().missedCancel() != null;
-  }
-
-  /** Leaves it to its session's thread, with the place that it has been given. */
+  @Override
   void giveBack(Miss reason, boolean refused) {
-    end();
+    if (early != null) {
+      desk.batches.discard(early, requireNonNull(target).node());
+    }
     if (reason == Miss.SIZE) {
       decision.odds.wasted();
     }
-    desk.giveBack(
-        reason,
-        new Desk.Begun(place, refused, lost),
-        reason == Miss.PLAN || reason == Miss.DRIFT ? query : null);
+    super.giveBack(reason, refused);
   }
 }

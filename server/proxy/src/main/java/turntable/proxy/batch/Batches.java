@@ -8,6 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import turntable.catalog.api.Member;
+import turntable.engineapi.ReadBatch;
 import turntable.net.Strand;
 import turntable.proxy.dispatch.read.BatchLinks;
 import turntable.proxy.session.Services;
@@ -39,6 +41,13 @@ public final class Batches {
 
   Round roundOn(Strand strand) {
     return rounds.computeIfAbsent(strand, own -> new Round(this, own));
+  }
+
+  /** For an answer whose rows go to no client. */
+  void discard(ReadBatch.Answer answer, Member node) {
+    if (answer.outcome() == ReadBatch.Outcome.ANSWERED) {
+      links.discarded(node);
+    }
   }
 
   void countServed(long nanos) {

@@ -204,7 +204,7 @@ public final class Desk implements ClientRequest.Meanings {
   }
 
   /** Answers what needs no engine, and returns the read that follows, if there is one. */
-  @Nullable BatchedRead read() {
+  @Nullable BatchedStatement read() {
     try {
       while (connection.hasNext() && !connection.needsOwnThread()) {
         ClientRequest request = nextRequest();
@@ -360,7 +360,7 @@ public final class Desk implements ClientRequest.Meanings {
   }
 
   /** Takes the request's messages, and answers them all. */
-  void reply(ClientRequest request, byte[] dataRows, int rows, long nanos) {
+  void reply(ClientRequest request, byte[] dataRows, long rows, long nanos) {
     connection.drop(request.messages);
     if (request.isSimple) {
       statements.close("");
@@ -403,7 +403,7 @@ public final class Desk implements ClientRequest.Meanings {
   }
 
   private static void replyWith(
-      ClientRequest.Part query, byte[] dataRows, int rows, Replies replies) {
+      ClientRequest.Part query, byte[] dataRows, long rows, Replies replies) {
     Choice choice = requireNonNull(query.choice);
     if (query.isDescribed) {
       replies.rowDescription(

@@ -1,22 +1,15 @@
 package turntable.proxy.batch;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
-import turntable.engineapi.ReadBatch;
-import turntable.engineapi.ReadBatch.Answer;
 import turntable.net.Strand;
 import turntable.proxy.dispatch.fleet.BatchExchange;
 import turntable.proxy.dispatch.fleet.Exchange;
@@ -31,31 +24,28 @@ final class Round {
   /** The general path knows what to do about a catalog or a store that takes longer. */
   private static final long LONGEST_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Destination(Member node, boolean heavy, long position) {}
-
-  /** Reads that have begun together. */
-  private record Group(List<BatchedRead> reads, long since) {}
+  /** Statements that have begun together. */
+  private record Group(List<BatchedStatement> statements, long since) {}
 
   private final Batches batches;
   private final BatchLinks links;
   private final Strand strand;
+  private final ReadSender reads;
 
   private List<Desk> arrived = new ArrayList<>();
-  private List<BatchedRead> admitted = new ArrayList<>();
+  private List<BatchedStatement> admitted = new ArrayList<>();
   private boolean isAsked;
 
-  private final Map<Destination, List<BatchedRead>> toSend = new HashMap<>();
-  private boolean isSending;
-
-  private final Set<BatchedRead> queued = new LinkedHashSet<>();
+  private final Set<BatchedStatement> queued = new LinkedHashSet<>();
   private final List<Group> groups = new ArrayList<>();
-  private final List<BatchExchange> exchanges = new ArrayList<>();
+  private final List<BatchExchange<?, ?>> exchanges = new ArrayList<>();
   private boolean isTicking;
 
   Round(Batches batches, Strand strand) {
     this.batches = batches;
     this.links = batches.links;
     this.strand = strand;
+    this.reads = new ReadSender(this, batches, strand);
   }
 
   /** From any thread, for a session that has been borrowed. */
@@ -79,73 +69,67 @@ final class Round {
     List<Desk> desks = arrived;
     arrived = new ArrayList<>();
     for (Desk desk : desks) {
-      BatchedRead read = desk.read();
-      if (read != null) {
-        step(read, this::admit);
+      BatchedStatement statement = desk.read();
+      if (statement != null) {
+        step(statement, this::admit);
       }
     }
     isAsked = false;
-    List<BatchedRead> reads = admitted;
+    List<BatchedStatement> statements = admitted;
     admitted = new ArrayList<>();
-    reads.removeIf(read -> read.hasEnded);
-    if (!reads.isEmpty()) {
-      start(reads);
+    statements.removeIf(statement -> statement.hasEnded);
+    if (!statements.isEmpty()) {
+      start(statements);
     }
   }
 
-  /** Whatever goes wrong with one read is its own. */
-  private void step(BatchedRead read, Consumer<BatchedRead> work) {
-    if (read.hasEnded) {
+  /** Whatever goes wrong with one statement is its own. */
+  <S extends BatchedStatement> void step(S statement, Consumer<S> work) {
+    if (statement.hasEnded) {
       return;
     }
     try {
-      work.accept(read);
+      work.accept(statement);
     } catch (RuntimeException failure) {
       Miss reason = Desk.reasonFor(failure);
-      if (!read.hasEnded) {
-        read.giveBack(reason, false);
+      if (!statement.hasEnded) {
+        statement.giveBack(reason, false);
         return;
       }
     }
-    if (read.hasEnded) {
-      leavePlace(read);
-      if (read.desk.hasMore()) {
-        add(read.desk);
+    if (statement.hasEnded) {
+      statement.leavePlace();
+      if (statement.desk.hasMore()) {
+        add(statement.desk);
       }
     }
   }
 
-  private static void leavePlace(BatchedRead read) {
-    if (read.place != null) {
-      read.place.leave();
-    }
-  }
-
-  private void admit(BatchedRead read) {
-    Session session = read.desk.session;
-    read.desk.arrive(read.request);
+  private void admit(BatchedStatement statement) {
+    Session session = statement.desk.session;
+    statement.desk.arrive(statement.request);
     // Others may be waiting for a transaction's locks, so it never queues.
     if (session.transaction().mayHoldLocks()) {
-      admitted.add(read);
+      admitted.add(statement);
       return;
     }
-    Turn turn = new Turn(read);
+    Turn turn = new Turn(statement);
     turn.place = batches.reception.arrive(session.share(), () -> strand.execute(turn::decide));
     if (turn.place.isAdmitted()) {
       turn.decide();
     } else {
-      queued.add(read);
+      queued.add(statement);
       keepTicking();
     }
   }
 
-  /** A read's wait for a place. */
+  /** A statement's wait for a place. */
   private final class Turn {
-    private final BatchedRead read;
+    private final BatchedStatement statement;
     private Reception.@Nullable Place place;
 
-    Turn(BatchedRead read) {
-      this.read = read;
+    Turn(BatchedStatement statement) {
+      this.statement = statement;
     }
 
     void decide() {
@@ -155,166 +139,70 @@ final class Round {
         return;
       }
       if (!queued.isEmpty()) {
-        queued.remove(read);
+        queued.remove(statement);
       }
-      if (read.hasEnded) {
+      if (statement.hasEnded) {
         given.leave();
       } else if (given.isAdmitted()) {
-        read.place = given;
-        admitted.add(read);
+        statement.place = given;
+        admitted.add(statement);
         askForRound();
       } else {
-        read.giveBack(Miss.TROUBLE, true);
+        statement.giveBack(Miss.TROUBLE, true);
       }
     }
   }
 
-  private void start(List<BatchedRead> reads) {
+  private void start(List<BatchedStatement> statements) {
     boolean mayStartEarly = links.mayStartEarly(strand);
-    LongSet asked = new LongLinkedOpenHashSet(reads.size());
-    for (BatchedRead read : reads) {
-      for (long id : read.tableIds) {
-        asked.add(id);
-      }
-      if (mayStartEarly) {
-        step(read, each -> startEarly(each, asked));
-      }
-    }
-    var _ =
-        links
-            .readPoint(asked.toLongArray())
-            .whenCompleteAsync((point, _) -> confirm(reads, point), strand);
-    send();
-    groups.add(new Group(reads, System.nanoTime()));
-    keepTicking();
-  }
-
-  private void startEarly(BatchedRead read, LongSet asked) {
-    BatchedRead.Target target = read.earlyTarget();
-    if (target != null) {
-      long question = read.askAboutKey();
-      if (question != 0) {
-        asked.add(question);
-      }
-      read.isEarly = true;
-      sendTo(read, target, 0);
-    }
-  }
-
-  private void confirm(List<BatchedRead> reads, @Nullable ReadPoint point) {
-    for (BatchedRead each : reads) {
+    LongSet asked = new LongLinkedOpenHashSet(statements.size());
+    for (BatchedStatement each : statements) {
       step(
           each,
-          read -> {
-            if (point == null || read.isStaleAt(point)) {
-              dropEarly(read);
-              throw new MissedException(point == null ? Miss.TROUBLE : Miss.DEFINITIONS);
-            }
-            read.confirm(point);
-            if (read.early != null) {
-              take(read, read.early);
-            } else if (!read.isEarly && !read.answerFromCache()) {
-              sendTo(read, read.targetAtPoint(), point.position());
+          statement -> {
+            switch (statement) {
+              case BatchedRead read -> reads.start(read, mayStartEarly, asked);
             }
           });
     }
+    if (!asked.isEmpty()) {
+      var _ =
+          links
+              .readPoint(asked.toLongArray())
+              .whenCompleteAsync((point, _) -> confirm(statements, point), strand);
+    }
     send();
-  }
-
-  private void sendTo(BatchedRead read, BatchedRead.Target target, long position) {
-    read.target = target;
-    toSend
-        .computeIfAbsent(
-            new Destination(target.node(), read.isHeavy(), position), _ -> new ArrayList<>())
-        .add(read);
-  }
-
-  private void send() {
-    isSending = false;
-    toSend.forEach(this::send);
-    toSend.clear();
-  }
-
-  private void send(Destination to, List<BatchedRead> reads) {
-    reads.removeIf(read -> read.hasEnded);
-    if (reads.isEmpty()) {
-      return;
-    }
-    List<ReadBatch.Manner> manners = new ArrayList<>(4);
-    List<ReadBatch.Read> sent = new ArrayList<>(reads.size());
-    for (BatchedRead read : reads) {
-      ReadBatch.Manner manner = read.manner();
-      int place = manners.indexOf(manner);
-      if (place < 0) {
-        place = manners.size();
-        manners.add(manner);
-      }
-      sent.add(read.forEngine(place));
-    }
-    exchanges.add(
-        links.send(
-            to.node(),
-            new ReadBatch(links.newId(), to.position(), to.heavy(), manners, sent),
-            strand,
-            answer -> hear(reads.get(answer.place()), answer, to.node()),
-            () -> reads.forEach(read -> read.lost = to.node())));
+    groups.add(new Group(statements, System.nanoTime()));
     keepTicking();
   }
 
-  private void hear(BatchedRead read, Answer answer, Member node) {
-    if (read.hasEnded) {
-      discard(answer, node);
-    } else if (read.point == null) {
-      read.early = answer;
-    } else {
-      step(read, each -> take(each, answer));
-      if (!toSend.isEmpty() && !isSending) {
-        isSending = true;
-        strand.execute(this::send);
+  private void confirm(List<BatchedStatement> statements, @Nullable ReadPoint point) {
+    for (BatchedStatement each : statements) {
+      if (each.point == null) {
+        step(
+            each,
+            statement -> {
+              if (point == null || statement.isStaleAt(point)) {
+                throw new MissedException(point == null ? Miss.TROUBLE : Miss.DEFINITIONS);
+              }
+              statement.confirm(point);
+              switch (statement) {
+                case BatchedRead read -> reads.goOn(read);
+              }
+            });
       }
     }
+    send();
   }
 
-  private void dropEarly(BatchedRead read) {
-    if (read.early != null) {
-      discard(read.early, requireNonNull(read.target).node());
-    }
+  private void send() {
+    reads.send();
   }
 
-  private void discard(Answer answer, Member node) {
-    if (answer.outcome() == ReadBatch.Outcome.ANSWERED) {
-      links.discarded(node);
-    }
-  }
-
-  /** For an answer to a read that has its read point. */
-  private void take(BatchedRead read, Answer answer) {
-    Member node = requireNonNull(read.target).node();
-    ReadBatch.Outcome outcome = answer.outcome();
-    boolean resends = outcome == ReadBatch.Outcome.UNKNOWN_TABLE && !read.resendsTables;
-    read.early = null;
-    if (outcome == ReadBatch.Outcome.TOO_LARGE) {
-      throw new MissedException(Miss.SIZE);
-    }
-    if (outcome == ReadBatch.Outcome.FAILED || outcome == ReadBatch.Outcome.UNKNOWN_PLAN) {
-      throw new MissedException(outcome == ReadBatch.Outcome.FAILED ? Miss.TROUBLE : Miss.PLAN);
-    }
-    if (resends || (read.isEarly && !read.agreesWithPoint(answer))) {
-      discard(answer, node);
-      read.isEarly = false;
-      read.resendsTables |= resends;
-      sendTo(read, read.targetAtPoint(), requireNonNull(read.point).position());
-      return;
-    }
-    if (outcome != ReadBatch.Outcome.ANSWERED) {
-      throw new MissedException(Miss.TROUBLE);
-    }
-    try {
-      read.answer(answer);
-    } catch (MissedException missed) {
-      discard(answer, node);
-      throw missed;
-    }
+  /** Has the exchange tended until it ends. */
+  void watch(BatchExchange<?, ?> exchange) {
+    exchanges.add(exchange);
+    keepTicking();
   }
 
   private void keepTicking() {
@@ -324,17 +212,19 @@ final class Round {
     }
   }
 
-  /** Gives back the reads that are cancelled or overdue, or whose node is silent. */
+  /** Gives back the statements that are cancelled or overdue, or whose node is silent. */
   private void tick() {
     long now = System.nanoTime();
     exchanges.removeIf(BatchExchange::tend);
-    queued.removeIf(read -> endsFor(read, now, false));
+    queued.removeIf(statement -> endsFor(statement, now, false));
     groups.removeIf(group -> {
-      group.reads().removeIf(read -> endsFor(read, now, now - group.since() > LONGEST_NANOS));
+      group
+          .statements()
+          .removeIf(statement -> endsFor(statement, now, now - group.since() > LONGEST_NANOS));
       if (now - group.since() > Exchange.SLICE_NANOS) {
-        group.reads().forEach(BatchedRead::noteSlow);
+        group.statements().forEach(BatchedStatement::noteSlow);
       }
-      return group.reads().isEmpty();
+      return group.statements().isEmpty();
     });
     isTicking = false;
     if (!(exchanges.isEmpty() && queued.isEmpty() && groups.isEmpty())) {
@@ -343,11 +233,10 @@ final class Round {
   }
 
   /** Returns whether it has ended, now or before. */
-  private boolean endsFor(BatchedRead read, long now, boolean overdue) {
-    if (!read.hasEnded && (read.isCancelled(now) || overdue)) {
-      dropEarly(read);
-      read.giveBack(Miss.TROUBLE, false);
+  private boolean endsFor(BatchedStatement statement, long now, boolean overdue) {
+    if (!statement.hasEnded && (statement.isCancelled(now) || overdue)) {
+      statement.giveBack(Miss.TROUBLE, false);
     }
-    return read.hasEnded;
+    return statement.hasEnded;
   }
 }

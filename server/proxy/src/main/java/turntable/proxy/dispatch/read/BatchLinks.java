@@ -3,7 +3,6 @@ package turntable.proxy.dispatch.read;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
@@ -70,13 +69,14 @@ public final class BatchLinks {
     return links.newId();
   }
 
-  public BatchExchange send(
+  public BatchExchange<?, ?> send(
       Member node,
       ReadBatch batch,
       Strand strand,
-      Consumer<ReadBatch.Answer> listener,
-      Runnable lost) {
-    return new BatchExchange(links, node, batch, strand, listener, lost);
+      BatchExchange.Listener<ReadBatch.Answer> listener) {
+    return new BatchExchange<>(
+            links, node, ReadBatch.REST, batch.id(), batch.reads().size(), strand, listener)
+        .start(ReadBatch.RUN, batch);
   }
 
   /** For rows that went to no client, so that they do not count as a statement. */
