@@ -16,6 +16,7 @@ import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
+import turntable.sql.SqlException;
 import turntable.sql.function.TableFunction;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
@@ -28,7 +29,10 @@ public final class Generators {
 
   private Generators() {}
 
-  /** Literal rows. Their cells are computed in reading order. */
+  /**
+   * Literal rows. Their cells are computed in reading order, and an error follows the rows before
+   * it.
+   */
   public static Operator values(
       List<SqlType> types, List<List<Function<Run, @Nullable Object>>> cells, boolean rowByRow) {
     return Operator.serial(run ->
@@ -45,8 +49,18 @@ public final class Generators {
     List<@Nullable Object[]> rows = new ArrayList<>(cells.size());
     for (List<Function<Run, @Nullable Object>> row : cells) {
       @Nullable Object[] values = new Object[row.size()];
-      for (int i = 0; i < values.length; i++) {
-        values[i] = row.get(i).apply(run);
+      try {
+        for (int i = 0; i < values.length; i++) {
+          values[i] = row.get(i).apply(run);
+        }
+      } catch (SqlException error) {
+        if (rows.isEmpty() || !error.state().isAboutData()) {
+          throw error;
+        }
+        return RowStream.of(Rows.of(Batches.of(types, rows)))
+            .then(() -> {
+              throw error;
+            });
       }
       rows.add(values);
     }

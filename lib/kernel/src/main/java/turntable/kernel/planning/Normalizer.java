@@ -163,10 +163,14 @@ final class Normalizer {
   private Plan project(Plan.Project project) {
     Plan input = normalize(project.input());
     List<Assignment> kept = new ArrayList<>();
+    long effectsLeft = project.assignments().stream().filter(Normalizer::hasEffect).count();
     for (Assignment assignment : project.assignments()) {
       if (!Terms.passesOn(assignment)) {
+        effectsLeft -= hasEffect(assignment) ? 1 : 0;
         Expr value = rewrite(assignment.value());
-        if (dissolves(assignment.column(), value)) {
+        // Its error must come before the effects of the values after it.
+        boolean guards = effectsLeft > 0 && Terms.mayFail(assignment.value());
+        if (!guards && dissolves(assignment.column(), value)) {
           dissolved.put(assignment.column().id(), value);
         } else {
           kept.add(new Assignment(assignment.column(), value));
@@ -174,6 +178,10 @@ final class Normalizer {
       }
     }
     return extend(input, kept);
+  }
+
+  private static boolean hasEffect(Assignment assignment) {
+    return Exprs.any(assignment.value(), Pace::hasEffect);
   }
 
   private boolean dissolves(Column column, Expr value) {

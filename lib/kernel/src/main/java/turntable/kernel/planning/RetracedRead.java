@@ -122,6 +122,10 @@ public final class RetracedRead implements BatchStream {
       if (own.saysTheSameAs(error) && again.rows == given.rows && again.digest == given.digest) {
         log.mark()
             .forEach((id, taken) -> environment.putBack(id, drawn.getOrDefault(id, 0L) - taken));
+        var _ = log.removeAhead();
+        if (log.latest() != 0) {
+          environment.noteLatest(log.latest());
+        }
       }
     }
   }

@@ -2,6 +2,8 @@ package turntable.sql.type;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +45,18 @@ public final class DrawLog {
     @Nullable Long before;
   }
 
+  /** From here on the draws were of this sequence, of which {@code before} values were taken. */
+  private record Change(long sequenceId, long before) {}
+
   private final Map<Long, Track> tracks = new HashMap<>(0);
+  private final Deque<Change> changes = new ArrayDeque<>(0);
 
   private boolean whole = true;
 
   /** Notes values that are new, and taken. Any that were ahead then count as taken too. */
   public synchronized void add(Run run) {
     Track track = tracks.computeIfAbsent(run.sequenceId(), _ -> new Track());
+    changeTo(run.sequenceId(), track.size);
     Map.Entry<Long, Run> last = track.runs.lastEntry();
     if (last != null && last.getValue().leadsTo(run)) {
       track.runs.put(last.getKey(), run.with(last.getValue().values().plus(run.values())));
@@ -62,6 +69,30 @@ public final class DrawLog {
       track.runs.pollFirstEntry();
       whole = false;
     }
+  }
+
+  /** Notes which sequence is the {@link #latest}, as some draws are never added. */
+  public synchronized void noteLatest(long sequenceId) {
+    changeTo(sequenceId, takenOf(sequenceId) - 1);
+  }
+
+  private void changeTo(long sequenceId, long before) {
+    if (changes.isEmpty() || latest() != sequenceId || before < changes.getLast().before()) {
+      changes.add(new Change(sequenceId, before));
+    }
+    if (changes.size() > MAX_RUNS) {
+      changes.removeFirst();
+    }
+  }
+
+  /** The sequence of the last value that has not been removed, or 0 if it knows of none. */
+  public synchronized long latest() {
+    return changes.isEmpty() ? 0 : changes.getLast().sequenceId();
+  }
+
+  private long takenOf(long sequenceId) {
+    Track track = tracks.get(sequenceId);
+    return track == null ? 0 : track.taken;
   }
 
   /** Notes the {@link #last} value for when none is taken, unless the sequence has runs by now. */
@@ -83,6 +114,9 @@ public final class DrawLog {
       return Drawn.NONE;
     }
     Drawn values = run.getValue().values().after((int) (track.taken - run.getKey())).upTo(count);
+    if (values.count() > 0) {
+      changeTo(sequenceId, track.taken);
+    }
     track.taken += values.count();
     return values;
   }
@@ -161,6 +195,7 @@ public final class DrawLog {
    * have drawn after any earlier one.
    */
   public synchronized List<Run> removeAhead() {
+    changes.removeIf(change -> change.before() >= takenOf(change.sequenceId()));
     return tracks.values().stream()
         .filter(track -> track.taken < track.size)
         .map(DrawLog::removeAhead)

@@ -82,6 +82,9 @@ public interface Environment {
    */
   default void putBack(long sequenceId, long count) {}
 
+  /** Says which sequence was drawn from last before that failure, for {@code lastval}. */
+  default void noteLatest(long sequenceId) {}
+
   /** The enum whose labels are shown for this one's values. A cursor may outlive a rename. */
   default NamedType.Enumeration shown(NamedType.Enumeration type) {
     return type;
@@ -159,6 +162,11 @@ public interface Environment {
     @Override
     default void putBack(long sequenceId, long count) {
       base().putBack(sequenceId, count);
+    }
+
+    @Override
+    default void noteLatest(long sequenceId) {
+      base().noteLatest(sequenceId);
     }
 
     @Override

@@ -14,6 +14,9 @@ record FixedDraws(Environment base, Double fixedDraw) implements Environment.For
   public void putBack(long sequenceId, long count) {}
 
   @Override
+  public void noteLatest(long sequenceId) {}
+
+  @Override
   public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
     return new SequenceRef.Drawn(
         sequence.origin() + ((long) (fixedDraw * STEPS)) * sequence.increment(), 0, count);

@@ -65,6 +65,7 @@ public final class DrawnValues implements Draws {
 
   /** Notes values that the proxy has drawn itself. */
   void drew(DrawLog.Run run) {
+    transaction.get().sequences().log().noteLatest(latestSequence());
     log(run);
     drew(run.sequenceId(), run.values().last());
   }
@@ -83,6 +84,9 @@ public final class DrawnValues implements Draws {
       reply.values().forEach(it -> use.log().startAfter(it.sequenceId(), valueOf(it.sequenceId())));
     }
     Retrace.Trail trail = reply.trail();
+    if (trail != null || use.hasLog()) {
+      use.log().noteLatest(latestSequence());
+    }
     if (trail != null && !(reply.reply() instanceof Reply.Drafted)) {
       trail.draws().forEach(this::log);
     } else if (reply.reply() instanceof Reply.Written && use.hasLog()) {
@@ -124,6 +128,7 @@ public final class DrawnValues implements Draws {
   /** For a statement that fails, and has drawn since the mark only for rows that nobody sees. */
   public void giveBackAfter(Map<Long, Long> mark) {
     DrawLog log = transaction.get().sequences().log();
+    log.noteLatest(latestSequence());
     log.goTo(mark);
     giveBackAhead(log);
   }
@@ -131,6 +136,7 @@ public final class DrawnValues implements Draws {
   /** See {@link turntable.sql.type.Environment#putBack}. */
   void putBack(long sequenceId, long count) {
     DrawLog log = transaction.get().sequences().log();
+    log.noteLatest(latestSequence());
     log.putBack(sequenceId, count);
     giveBackAhead(log);
   }
@@ -143,6 +149,14 @@ public final class DrawnValues implements Draws {
         values = values.isEmpty() ? null : values;
       }
       giveBack(unused);
+    }
+    makeLatest(log.latest());
+  }
+
+  void makeLatest(long sequenceId) {
+    Long value = valueOf(sequenceId);
+    if (value != null) {
+      drew(sequenceId, value);
     }
   }
 

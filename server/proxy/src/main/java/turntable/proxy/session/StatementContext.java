@@ -123,6 +123,11 @@ public final class StatementContext implements Environment, RowShape.Finder {
   }
 
   @Override
+  public void noteLatest(long sequenceId) {
+    session.drawn().makeLatest(sequenceId);
+  }
+
+  @Override
   public <T> T service(Class<T> type) {
     if (type == AdvisoryFunctions.Locks.class) {
       return type.cast(session.transaction().advisory(session));
