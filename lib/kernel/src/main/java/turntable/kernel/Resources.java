@@ -97,8 +97,9 @@ public final class Resources implements AutoCloseable {
     return threads;
   }
 
+  /** Into how many streams a query of the calling thread should divide its rows. */
   public int maxStreams() {
-    return threads == 0 ? 1 : (threads + 1) * STREAMS_PER_THREAD;
+    return threads == 0 || ALONE.isBound() ? 1 : (threads + 1) * STREAMS_PER_THREAD;
   }
 
   /**

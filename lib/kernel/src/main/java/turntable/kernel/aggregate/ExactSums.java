@@ -94,9 +94,12 @@ final class ExactSums implements States.Mergeable {
 
   private final AggregateFunction function;
   private final Environment environment;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<Lane> lanes = new ArrayList<>(2);
   private @Nullable Object[] rests = {};
   private long restBytes;
+
+  /** False once a value has been too large for {@link Subtotals}. */
+  private boolean mayBeSmall = true;
 
   ExactSums(AggregateFunction function, Environment environment) {
     this.function = function;
@@ -121,6 +124,17 @@ final class ExactSums implements States.Mergeable {
     }
 
     boolean[] nulls = Vectors.nulls(vector);
+    if (mayBeSmall && Subtotals.suit(groupCount, size)) {
+      long[] subtotals = Subtotals.of(groups, groupCount, values, nulls, places, size);
+      if (subtotals != null) {
+        for (int group = 0; group < groupCount; group++) {
+          addTo(lane, group, Subtotals.sum(subtotals[group]));
+          lane.counts[group] += Subtotals.count(subtotals[group]);
+        }
+        return;
+      }
+      mayBeSmall = false;
+    }
     for (int row = 0; row < size; ) {
       row =
           nulls == null

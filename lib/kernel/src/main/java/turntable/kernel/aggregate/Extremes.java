@@ -57,6 +57,17 @@ final class Extremes implements States.Mergeable {
     bestRows = States.sized(bestRows, groupCount);
     Vector values = arguments[0];
     boolean[] nulls = Vectors.nulls(values);
+    long[] numbers = Vectors.longs(values);
+    if (numbers != null && groupCount <= size) {
+      findBestRows(groups, groupCount, numbers, nulls, size);
+      for (int group = 0; group < groupCount; group++) {
+        if (bestRows[group] > 0) {
+          offer(group, values.get((int) bestRows[group] - 1));
+          bestRows[group] = 0;
+        }
+      }
+      return;
+    }
     RowOrder order = RowOrder.of(values, values, codec);
     for (int row = 0; row < size; row++) {
       int leader = (int) bestRows[groups[row]] - 1;
@@ -68,6 +79,20 @@ final class Extremes implements States.Mergeable {
       if (bestRows[groups[row]] == row + 1L) {
         bestRows[groups[row]] = 0;
         offer(groups[row], values.get(row));
+      }
+    }
+  }
+
+  private void findBestRows(
+      int[] groups, int groupCount, long[] values, boolean @Nullable [] nulls, int size) {
+    long[] ranks = new long[groupCount];
+    Arrays.fill(ranks, Long.MIN_VALUE);
+    long flip = direction > 0 ? 0 : -1;
+    for (int row = 0; row < size; row++) {
+      long rank = values[row] ^ flip;
+      if (rank >= ranks[groups[row]] && (nulls == null || !nulls[row])) {
+        ranks[groups[row]] = rank;
+        bestRows[groups[row]] = row + 1L;
       }
     }
   }

@@ -38,7 +38,7 @@ final class Groups {
   private KeyTable table;
 
   /** Each group's keys as they first appeared. */
-  private final Deque<Batch> keys = new ArrayDeque<>();
+  private final Deque<Batch> keys = new ArrayDeque<>(2);
 
   /** How many of the first groups have been handed over, and have left {@code keys}. */
   private int handedOver;
@@ -64,11 +64,18 @@ final class Groups {
   }
 
   private void startStates() {
-    Arrays.setAll(states, i -> spec.calls().get(i).newStates(run));
+    for (int i = 0; i < states.length; i++) {
+      states[i] = spec.calls().get(i).newStates(run);
+    }
   }
 
   boolean canMerge() {
-    return Arrays.stream(states).allMatch(States.Mergeable.class::isInstance);
+    for (States each : states) {
+      if (!(each instanceof States.Mergeable)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isEmpty() {
@@ -218,11 +225,13 @@ final class Groups {
     List<RowStream> columns = new ArrayList<>();
     // The copy of the keys takes the table's place.
     table = NO_TABLE;
-    columns.add(
-        RowStream.of(
-            keys.isEmpty()
-                ? new Rows(new Vector[0], count)
-                : Rows.of(Batches.concat(List.copyOf(keys)))));
+    Batch allKeys =
+        switch (keys.size()) {
+          case 0 -> new Batch(new Vector[0], count);
+          case 1 -> keys.getFirst();
+          default -> Batches.concat(new ArrayList<>(keys));
+        };
+    columns.add(RowStream.of(Rows.of(allKeys)));
     keys.clear();
     for (States each : states) {
       columns.add(each.results(count));

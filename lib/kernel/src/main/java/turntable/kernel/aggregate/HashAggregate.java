@@ -30,10 +30,10 @@ public record HashAggregate(
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     Groups first = new Groups(this, run, 0);
-    int streams = first.canMerge() ? pace.limit(run.resources().maxStreams()) : 1;
+    int most = pace.limit(run.resources().maxStreams());
     List<KeyHint> keyHints = KeyHint.through(hints, Rows.sequence(0, keyTypes.size()));
     AtomicBoolean used = new AtomicBoolean();
-    List<RowStream> inputs = input.open(run, keyHints, streams);
+    List<RowStream> inputs = input.open(run, keyHints, most > 1 && first.canMerge() ? most : 1);
     List<Groups> partials =
         Parallel.collect(
             run,

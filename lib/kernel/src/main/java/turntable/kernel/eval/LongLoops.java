@@ -53,6 +53,9 @@ public final class LongLoops {
   static long @Nullable [] divide(
       long[] a, long[] b, boolean remainder, boolean @Nullable [] nulls, int size) {
     long[] results = new long[size];
+    if (divideByOneValue(a, b, remainder, results)) {
+      return results;
+    }
     for (int row = 0; row < size; row++) {
       if (nulls == null || !nulls[row]) {
         if (b[row] == 0 || a[row] == Long.MIN_VALUE) {
@@ -62,6 +65,27 @@ public final class LongLoops {
       }
     }
     return results;
+  }
+
+  /**
+   * Multiplies by the reciprocal, which is exact for operands of 31 bits and several times faster.
+   * False if the rows' divisors differ, or an operand is larger.
+   */
+  private static boolean divideByOneValue(long[] a, long[] b, boolean remainder, long[] results) {
+    long divisor = results.length < 2 || b[0] != b[results.length - 1] ? 0 : b[0];
+    if (divisor < 2 || divisor > Integer.MAX_VALUE) {
+      return false;
+    }
+    long reciprocal = Long.MAX_VALUE / divisor + 1;
+    long unusual = 0;
+    for (int row = 0; row < results.length; row++) {
+      long sign = a[row] >> (Long.SIZE - 1);
+      long magnitude = (a[row] ^ sign) - sign;
+      unusual |= (b[row] ^ divisor) | (magnitude >>> (Integer.SIZE - 1));
+      long quotient = (Math.multiplyHigh(2 * magnitude, reciprocal) ^ sign) - sign;
+      results[row] = remainder ? a[row] - quotient * divisor : quotient;
+    }
+    return unusual == 0;
   }
 
   /** Unscaled decimals at another scale, rounded half away from zero. */

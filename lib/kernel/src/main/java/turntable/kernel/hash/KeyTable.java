@@ -45,9 +45,13 @@ public final class KeyTable {
   private KeyTable(List<SqlType> types, boolean nullIsValue, @Nullable WideKeys wide) {
     this.wide = wide;
     columns = new Dictionary[types.size()];
-    Arrays.setAll(columns, i -> Dictionary.of(types.get(i), nullIsValue));
     pairs = new LongDictionary[Math.max(0, columns.length - 1)];
-    Arrays.setAll(pairs, _ -> new LongDictionary(false));
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = Dictionary.of(types.get(i), nullIsValue);
+    }
+    for (int i = 0; i < pairs.length; i++) {
+      pairs[i] = new LongDictionary(false);
+    }
   }
 
   /**

@@ -67,22 +67,29 @@ public final class LongDictionary extends Dictionary {
 
   @Override
   public int[] ids(Vector vector, boolean add) {
-    return add ? requireNonNull(tryAdd(vector, _ -> true)) : idsOf((Vector.Longs) vector, false);
+    return add
+        ? requireNonNull(tryAdd(vector, _ -> true))
+        : fillIn(new int[vector.size()], 0, (Vector.Longs) vector, false);
   }
 
   @Override
   int @Nullable [] tryAdd(Vector vector, LongPredicate room) {
     var longs = (Vector.Longs) vector;
-    return makeRoom(longs, room) ? idsOf(longs, true) : null;
+    int[] ids = new int[longs.size()];
+    // Where there are few groups, most batches bring no new one.
+    int known = hashed == null ? find(longs.values(), longs.nulls(), ids, 0, true) : 0;
+    if (known == ids.length) {
+      return ids;
+    }
+    return makeRoom(longs, room) ? fillIn(ids, known, longs, true) : null;
   }
 
-  private int[] idsOf(Vector.Longs longs, boolean add) {
+  private int[] fillIn(int[] ids, int start, Vector.Longs longs, boolean add) {
     long[] values = longs.values();
     boolean[] nulls = longs.nulls();
-    int[] ids = new int[longs.size()];
     LongIds table = hashed;
     if (table != null) {
-      for (int row = 0; row < ids.length; row++) {
+      for (int row = start; row < ids.length; row++) {
         if (nulls != null && nulls[row]) {
           ids[row] = idOfNull(add);
         } else {
@@ -91,7 +98,7 @@ public final class LongDictionary extends Dictionary {
       }
       return ids;
     }
-    for (int row = find(values, nulls, ids, 0, add);
+    for (int row = find(values, nulls, ids, start, add);
         row < ids.length;
         row = find(values, nulls, ids, row + 1, add)) {
       if (nulls != null && nulls[row]) {

@@ -76,13 +76,7 @@ public interface RowStream {
 
   /** Runs an action once, when this stream ends. */
   default RowStream then(Runnable action) {
-    return concat(
-        List.of(
-            this,
-            deferred(() -> {
-              action.run();
-              return EMPTY;
-            })));
+    return new Ending(this, action);
   }
 
   /** The rows, in batches of the usual size. */

@@ -108,8 +108,13 @@ public final class Rows {
     int width = vectors.length;
     Vector[] both = Arrays.copyOf(vectors, width + other.vectors.length);
     System.arraycopy(other.vectors, 0, both, width, other.vectors.length);
+    if (picks == ALL_WHOLE && other.picks == ALL_WHOLE) {
+      return new Rows(both, size);
+    }
     int[][] bothPicks = new int[both.length][];
-    Arrays.setAll(bothPicks, i -> i < width ? pickOf(i) : other.pickOf(i - width));
+    for (int i = 0; i < both.length; i++) {
+      bothPicks[i] = i < width ? pickOf(i) : other.pickOf(i - width);
+    }
     return new Rows(both, bothPicks, size);
   }
 

@@ -106,9 +106,18 @@ public final class Batches {
       return parts.getFirst();
     }
     Vector[] columns = new Vector[parts.getFirst().columns().length];
-    Arrays.setAll(
-        columns, i -> Vectors.concat(parts.stream().map(part -> part.columns()[i]).toList()));
-    return new Batch(columns, parts.stream().mapToInt(Batch::size).sum());
+    for (int i = 0; i < columns.length; i++) {
+      List<Vector> pieces = new ArrayList<>(parts.size());
+      for (Batch part : parts) {
+        pieces.add(part.columns()[i]);
+      }
+      columns[i] = Vectors.concat(pieces);
+    }
+    int size = 0;
+    for (Batch part : parts) {
+      size += part.size();
+    }
+    return new Batch(columns, size);
   }
 
   /** The columns of two batches of one size. */

@@ -10,6 +10,8 @@ import turntable.sql.SqlState;
 /** The order and text of floats. */
 public final class Floats {
   private static final BigDecimal HALF = new BigDecimal("0.5");
+  private static final double LEAST_PLAIN = 0.002;
+  private static final double BEYOND_PLAIN = 999_999;
 
   private Floats() {}
 
@@ -27,6 +29,11 @@ public final class Floats {
       return 1 / value < 0 ? "-0" : "0";
     }
     boolean single = kind == TypeKind.FLOAT4;
+    // Here the JDK has the same digits and no exponent, but a whole number ends in ".0".
+    if (Math.abs(value) >= LEAST_PLAIN && Math.abs(value) < BEYOND_PLAIN) {
+      String text = single ? Float.toString((float) value) : Double.toString(value);
+      return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+    }
     BigDecimal decimal = shortest(Math.abs(value), single).stripTrailingZeros();
     int exponent = decimal.precision() - decimal.scale() - 1;
     String sign = value < 0 ? "-" : "";

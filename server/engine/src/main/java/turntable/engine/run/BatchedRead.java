@@ -116,14 +116,14 @@ public final class BatchedRead {
   /** No proxy counts an answer that is as short as this allows. */
   private Reply.Rows encode(PlannedQuery query, Snapshot[] rows) {
     ReadBatch.Manner manner = batch.manners().get(read.manner());
-    ZoneId zone = Execution.zoneOf(manner.zone());
+    ZoneId zone = SessionZones.of(manner.zone());
     BatchStream stream =
         query.open(
             slot -> rows[slot],
             Values.decode(read.parameters()),
             surroundings(manner, services.zoneOfQueries(zone)));
     try (DataRows encoded =
-        new DataRows(stream, query.types(), read.binary(), false, surroundings(manner, zone))) {
+        new DataRows(stream, query.codecs(), read.binary(), false, surroundings(manner, zone))) {
       return encoded.next(WorkMemory.LARGE_BYTES);
     }
   }

@@ -44,30 +44,37 @@ public final class DataRows implements AutoCloseable {
   private @Nullable SqlException failure;
 
   DataRows(BatchStream stream, List<SqlType> types, Call call, Environment session) {
-    this(stream, types, call.binary(), call.asValues(), session);
+    this(stream, codecsOf(types), call.binary(), call.asValues(), session);
     putsOffErrors = call.asValues();
   }
 
   /** For rows that are for the proxy itself. */
   public static DataRows asValues(BatchStream stream, List<SqlType> types) {
-    return new DataRows(stream, types, List.of(), true, FixedZone.UTC);
+    return new DataRows(stream, codecsOf(types), List.of(), true, FixedZone.UTC);
   }
 
   DataRows(
       BatchStream stream,
-      List<SqlType> types,
+      TypeCodec[] codecs,
       List<Boolean> formats,
       boolean asValues,
       Environment session) {
     this.asValues = asValues;
     this.stream = stream;
     this.session = session;
-    this.codecs = new TypeCodec[types.size()];
-    this.binary = new boolean[types.size()];
+    this.codecs = codecs;
+    this.binary = new boolean[codecs.length];
+    for (int i = 0; i < codecs.length && !formats.isEmpty(); i++) {
+      binary[i] = formats.get(formats.size() == 1 ? 0 : i);
+    }
+  }
+
+  public static TypeCodec[] codecsOf(List<SqlType> types) {
+    TypeCodec[] codecs = new TypeCodec[types.size()];
     for (int i = 0; i < codecs.length; i++) {
       codecs[i] = Types.codec(types.get(i));
-      binary[i] = !formats.isEmpty() && formats.get(formats.size() == 1 ? 0 : i);
     }
+    return codecs;
   }
 
   Reply.Rows next() {

@@ -85,7 +85,7 @@ public final class Execution {
     this.slots = services.plans().slots(call);
     WorkMemory.expectValue(call.parameters().length);
     this.parameters = Values.decode(call.parameters());
-    this.sessionZone = zoneOf(call.zone());
+    this.sessionZone = SessionZones.of(call.zone());
     this.views = new View[slots.size()];
     this.speculation = null;
     if (call.retrace() instanceof Retrace.Later) {
@@ -111,10 +111,6 @@ public final class Execution {
   /** A new run of the same call, with other values for some of its parameters. */
   public Execution within(Speculation given, Map<Integer, ?> replaced) {
     return new Execution(this, given, replaced);
-  }
-
-  static ZoneId zoneOf(String id) {
-    return id.equals("Z") ? ZoneOffset.UTC : ZoneId.of(id);
   }
 
   private void prepareSaved() {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
 import turntable.kernel.PreparedQuery;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 
 /**
  * One query of a statement. {@code open} is given the rows of each slot, which are exactly those of
@@ -17,6 +18,11 @@ import turntable.sql.type.SqlType;
 public interface PlannedQuery extends PreparedQuery {
   /** The client's types of the columns. */
   List<SqlType> types();
+
+  /** The codecs of those types. The caller must not change the array. */
+  default TypeCodec[] codecs() {
+    return DataRows.codecsOf(types());
+  }
 
   /** Whether one source row may give several rows. It is always safe to say so. */
   boolean joins();

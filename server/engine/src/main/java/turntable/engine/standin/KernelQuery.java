@@ -28,6 +28,8 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+import turntable.engine.run.DataRows;
 
 /**
  * One query of a statement. It is planned anew for each mix of table sizes and indexes that it
@@ -46,6 +48,7 @@ final class KernelQuery implements PlannedQuery {
   private final Resources resources;
   private final Spelling spelling;
   private final List<SqlType> types;
+  private final TypeCodec[] codecs;
   private final int[] scannedSlots;
   private final boolean joins;
   private final boolean draws;
@@ -66,6 +69,7 @@ final class KernelQuery implements PlannedQuery {
     this.sources = sources;
     this.resources = resources;
     this.types = Plans.types(plan.output());
+    this.codecs = DataRows.codecsOf(types);
     List<Plan> nodes = new ArrayList<>();
     Plans.forEach(plan, nodes::add);
     this.joins = nodes.stream().anyMatch(node -> node instanceof Plan.Join);
@@ -122,6 +126,11 @@ final class KernelQuery implements PlannedQuery {
   @Override
   public List<SqlType> types() {
     return types;
+  }
+
+  @Override
+  public TypeCodec[] codecs() {
+    return codecs;
   }
 
   @Override
