@@ -51,7 +51,11 @@ final class Arithmetic {
     Formula formula =
         timeSpan
             ? Formula.combine(
-                operator, operands.getFirst(), operands.getLast(), Arithmetic::subtract)
+                operator,
+                operands.getFirst(),
+                operands.getLast(),
+                Arithmetic::subtract,
+                Formula.Trend.UNKNOWN)
             : null;
     return formula != null
         ? formula.typed(type)
@@ -71,7 +75,11 @@ final class Arithmetic {
     boolean abs = operator.equals("abs");
     if (abs && type == Simple.BIGINT) {
       return Formula.apply(
-          operator, operand, type, value -> value < 0 ? subtract(0, value) : value);
+          operator,
+          operand,
+          type,
+          value -> value < 0 ? subtract(0, value) : value,
+          (low, _) -> low >= 0);
     }
     Function<Object[], Object> body =
         a ->

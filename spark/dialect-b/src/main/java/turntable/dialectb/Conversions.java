@@ -12,6 +12,7 @@ import turntable.sql.pack.SparkType.Decimal;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.Rising;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -35,16 +36,16 @@ final class Conversions {
     if (Times.isTimestamp(from) && Times.isTimestamp(to)) {
       // It changes nothing in UTC. As a call it takes the place in the plan that it has on engine
       // A.
-      return Formula.apply("relabel", value, to, micros -> micros);
+      return Formula.apply("relabel", value, to, micros -> micros, Rising.Ranges.ALL);
     }
     if (keepsForm(from, to)) {
       return value.as(to);
     }
     if (from == Simple.DATE && Times.isTimestamp(to)) {
-      return Formula.apply("midnight", value, to, Times::midnight);
+      return Formula.apply("midnight", value, to, Times::midnight, Rising.Ranges.ALL);
     }
     if (Times.isTimestamp(from) && to == Simple.DATE) {
-      return Formula.apply("date", value, to, Times::day);
+      return Formula.apply("date", value, to, Times::day, Rising.Ranges.ALL);
     }
     List<Expr> operand = List.of(value.expr());
     if (from.isInteger() && to == Simple.STRING) {

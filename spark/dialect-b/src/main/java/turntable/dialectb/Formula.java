@@ -11,6 +11,7 @@ import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
+import turntable.sql.type.Rising;
 import turntable.sql.type.SqlType;
 
 /**
@@ -21,8 +22,9 @@ import turntable.sql.type.SqlType;
  * @param input null for a constant
  * @param name describes the whole computation
  * @param compute gives 1 or 0 for a condition
+ * @param rises where it never falls
  */
-record Formula(@Nullable Expr input, String name, LongUnaryOperator compute) {
+record Formula(@Nullable Expr input, String name, LongUnaryOperator compute, Rising.Ranges rises) {
   private static final Set<SparkType> LONGS =
       Set.of(
           Simple.SMALLINT,
@@ -40,28 +42,68 @@ record Formula(@Nullable Expr input, String name, LongUnaryOperator compute) {
       return value.formula();
     }
     return value.expr() instanceof Expr.Constant(Long constant, _)
-        ? new Formula(null, constant.toString(), _ -> constant)
-        : new Formula(value.expr(), "x", x -> x);
+        ? new Formula(null, constant.toString(), _ -> constant, Rising.Ranges.ALL)
+        : new Formula(value.expr(), "x", x -> x, Rising.Ranges.ALL);
   }
 
   Typed typed(SparkType type) {
     // A constant is still computed by a call, so that it fails only if a row needs it.
     Expr argument = input == null ? new Expr.Constant(0L, SqlType.INT8) : input;
-    return new Typed(Calls.onLong(name, argument, type, compute).expr(), type, this);
+    return new Typed(
+        Calls.onLong(name, argument, type, new Rising(compute, rises)).expr(), type, this);
+  }
+
+  private long at(long argument) {
+    return compute.applyAsLong(argument);
+  }
+
+  private boolean isLevel(long low, long high) {
+    return at(low) == at(high) && rises.include(low, high);
   }
 
   static Typed apply(String name, Typed operand, SparkType type, LongUnaryOperator function) {
+    return apply(name, operand, type, function, Rising.Ranges.NONE);
+  }
+
+  /** {@code rises} tells where the function never falls. */
+  static Typed apply(
+      String name, Typed operand, SparkType type, LongUnaryOperator function, Rising.Ranges rises) {
     Formula inner = of(operand);
     return new Formula(
             inner.input,
             name + "(" + inner.name + ")",
-            inner.name.equals("x") ? function : function.compose(inner.compute))
+            inner.name.equals("x") ? function : function.compose(inner.compute),
+            (low, high) -> {
+              long from = inner.at(low);
+              long to = inner.at(high);
+              return from <= to
+                  && inner.rises.include(low, high)
+                  && (from == to || rises.include(from, to));
+            })
         .typed(type);
+  }
+
+  /** Tells where a function of two formulas never falls. */
+  interface Trend {
+    /** For a function of which nothing is known. */
+    Trend UNKNOWN = (a, b, low, high) -> a.isLevel(low, high) && b.isLevel(low, high);
+
+    /** For a function that never falls as either operand grows. */
+    Trend WITH_BOTH = (a, b, low, high) -> a.rises.include(low, high) && b.rises.include(low, high);
+
+    /** For a comparison, which cannot change while one side stays below the other. */
+    Trend OF_COMPARISON =
+        (a, b, low, high) ->
+            UNKNOWN.rises(a, b, low, high)
+                || ((a.at(high) < b.at(low) || b.at(high) < a.at(low))
+                    && WITH_BOTH.rises(a, b, low, high));
+
+    boolean rises(Formula a, Formula b, long low, long high);
   }
 
   /** Null unless both sides come from the same input. */
   static @Nullable Formula combine(
-      String name, Typed left, Typed right, LongBinaryOperator function) {
+      String name, Typed left, Typed right, LongBinaryOperator function, Trend trend) {
     if (!LONGS.contains(left.type()) || !LONGS.contains(right.type())) {
       return null;
     }
@@ -73,7 +115,8 @@ record Formula(@Nullable Expr input, String name, LongUnaryOperator compute) {
     return new Formula(
         first.input == null ? second.input : first.input,
         name + "(" + first.name + "," + second.name + ")",
-        x -> function.applyAsLong(first.compute.applyAsLong(x), second.compute.applyAsLong(x)));
+        x -> function.applyAsLong(first.compute.applyAsLong(x), second.compute.applyAsLong(x)),
+        (low, high) -> trend.rises(first, second, low, high));
   }
 
   private boolean joins(Formula other) {
@@ -92,10 +135,25 @@ record Formula(@Nullable Expr input, String name, LongUnaryOperator compute) {
       return null;
     }
     return switch (comparison) {
-      case EQUAL -> combine("=", left, right, (a, b) -> a == b ? 1 : 0);
-      case LESS -> combine("<", left, right, (a, b) -> a < b ? 1 : 0);
+      case EQUAL -> combine("=", left, right, (a, b) -> a == b ? 1 : 0, Trend.OF_COMPARISON);
+      case LESS -> combine("<", left, right, (a, b) -> a < b ? 1 : 0, Trend.OF_COMPARISON);
       default -> null;
     };
+  }
+
+  /**
+   * A comparison of a computed side as one call, which few rows need if it seldom changes. Null for
+   * any other condition.
+   */
+  static @Nullable Expr asOneCall(Typed condition) {
+    Formula test = condition.formula();
+    return test != null
+            && test.input != null
+            && condition.expr() instanceof Expr.Compare(_, Expr.Call side, _)
+            && side.arguments().equals(List.of(test.input))
+        ? new Expr.Compare(
+            Comparison.EQUAL, test.typed(Simple.BIGINT).expr(), new Expr.Constant(1L, SqlType.INT8))
+        : null;
   }
 
   /** A CASE. Its last result must depend on the input, or else a NULL input would not give NULL. */
@@ -122,7 +180,10 @@ record Formula(@Nullable Expr input, String name, LongUnaryOperator compute) {
               x ->
                   test.compute.applyAsLong(x) == 1
                       ? then.compute.applyAsLong(x)
-                      : otherwise.compute.applyAsLong(x));
+                      : otherwise.compute.applyAsLong(x),
+              (low, high) ->
+                  test.isLevel(low, high)
+                      && (test.at(low) == 1 ? then : otherwise).rises.include(low, high));
     }
     return rest;
   }

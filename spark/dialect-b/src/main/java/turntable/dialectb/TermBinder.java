@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +168,11 @@ record TermBinder(
     }
     List<Expr.When> branches =
         IntStream.range(0, conditions.size())
-            .mapToObj(i -> new Expr.When(condition(conditions.get(i)), results.get(i).expr()))
+            .mapToObj(i ->
+                new Expr.When(
+                    Objects.requireNonNullElse(
+                        Formula.asOneCall(conditions.get(i)), condition(conditions.get(i))),
+                    results.get(i).expr()))
             .toList();
     return new Typed(new Expr.Case(branches, results.getLast().expr(), type.inMemory()), type);
   }

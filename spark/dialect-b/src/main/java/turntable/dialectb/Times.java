@@ -14,6 +14,7 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.type.DateTimes;
+import turntable.sql.type.Rising;
 
 /**
  * Spark's date and time functions, with the session zone UTC. The two ends of DATE's range are held
@@ -33,12 +34,18 @@ record Times(Compilation compilation) {
             Simple.TIMESTAMP,
             name.startsWith("from")
                 ? instant -> add(instant, zone.atInstant(instant))
-                : clock -> add(clock, -zone.atClock(clock)));
+                : clock -> add(clock, -zone.atClock(clock)),
+            name.startsWith("from") ? zone::keepsOffset : Rising.Ranges.NONE);
       }
       case "date_trunc/2" -> {
         String unit = arguments.get(0).text();
         Typed truncated =
-            onTimestamp(name + " " + unit, arguments.get(1), Simple.TIMESTAMP, truncation(unit));
+            onTimestamp(
+                name + " " + unit,
+                arguments.get(1),
+                Simple.TIMESTAMP,
+                truncation(unit),
+                Rising.Ranges.ALL);
         // Dates repeat from row to row, so what follows starts a formula that the kernel can skip.
         yield Set.of("second", "minute", "hour").contains(unit)
             ? truncated
@@ -56,13 +63,15 @@ record Times(Compilation compilation) {
               name,
               Coercions.widen(arguments.getFirst(), Simple.BIGINT),
               Simple.TIMESTAMP,
-              micros -> micros);
+              micros -> micros,
+              Rising.Ranges.ALL);
       case "unix_seconds/1" ->
           onTimestamp(
               name,
               arguments.getFirst(),
               Simple.BIGINT,
-              micros -> Math.floorDiv(micros, DateTimes.SECOND));
+              micros -> Math.floorDiv(micros, DateTimes.SECOND),
+              Rising.Ranges.ALL);
       case "unix_date/1" ->
           Formula.apply(
               name, Coercions.widen(arguments.getFirst(), Simple.DATE), Simple.INT, Times::days);
@@ -80,13 +89,15 @@ record Times(Compilation compilation) {
               name,
               arguments.getFirst(),
               Simple.INT,
-              micros -> Math.floorMod(micros, DateTimes.DAY) / DateTimes.HOUR);
+              micros -> Math.floorMod(micros, DateTimes.DAY) / DateTimes.HOUR,
+              (low, high) -> day(low) == day(high));
       case "minute/1" ->
           onTimestamp(
               name,
               arguments.getFirst(),
               Simple.INT,
-              micros -> Math.floorMod(micros, DateTimes.HOUR) / DateTimes.MINUTE);
+              micros -> Math.floorMod(micros, DateTimes.HOUR) / DateTimes.MINUTE,
+              Rising.Ranges.NONE);
       case "quarter/1" -> onDate(name, arguments, day -> date(day).get(IsoFields.QUARTER_OF_YEAR));
       case "month/1" -> onDate(name, arguments, day -> date(day).getMonthValue());
       case "weekofyear/1" ->
@@ -104,8 +115,13 @@ record Times(Compilation compilation) {
   }
 
   private static Typed onTimestamp(
-      String name, Typed operand, SparkType result, LongUnaryOperator function) {
-    return Formula.apply(name, Conversions.cast(operand, Simple.TIMESTAMP), result, function);
+      String name,
+      Typed operand,
+      SparkType result,
+      LongUnaryOperator function,
+      Rising.Ranges rises) {
+    return Formula.apply(
+        name, Conversions.cast(operand, Simple.TIMESTAMP), result, function, rises);
   }
 
   private static Typed onDate(String name, List<Typed> arguments, LongUnaryOperator function) {
@@ -146,7 +162,13 @@ record Times(Compilation compilation) {
         };
     String name = "timestampadd " + unit;
     Typed timestamp = Coercions.widen(start, Simple.TIMESTAMP);
-    Formula formula = Formula.combine(name, amount, timestamp, function);
+    Formula formula =
+        Formula.combine(
+            name,
+            amount,
+            timestamp,
+            function,
+            unit.equals("month") ? Formula.Trend.UNKNOWN : Formula.Trend.WITH_BOTH);
     return formula != null
         ? formula.typed(Simple.TIMESTAMP)
         : Calls.strict(

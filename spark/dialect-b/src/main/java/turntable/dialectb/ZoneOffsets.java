@@ -45,7 +45,15 @@ final class ZoneOffsets {
     }
 
     long offsetAt(long time) {
-      return offsets[advance(firstInBucket[(int) ((time - starts[0]) >> BUCKET_BITS)], time)];
+      return offsets[spanAt(time)];
+    }
+
+    long endOfSpanAt(long time) {
+      return starts[spanAt(time) + 1];
+    }
+
+    private int spanAt(long time) {
+      return advance(firstInBucket[(int) ((time - starts[0]) >> BUCKET_BITS)], time);
     }
 
     private int advance(int from, long time) {
@@ -90,6 +98,16 @@ final class ZoneOffsets {
     return instants.covers(instant)
         ? instants.offsetAt(instant)
         : micros(rules.getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.SECOND))));
+  }
+
+  /** Whether the offset is the same from one instant through a later one. */
+  boolean keepsOffset(long first, long last) {
+    if (instants.covers(first)) {
+      return last < instants.endOfSpanAt(first);
+    }
+    ZoneOffsetTransition next =
+        rules.nextTransition(Instant.ofEpochSecond(Math.floorDiv(first, DateTimes.SECOND)));
+    return next == null || Math.floorDiv(last, DateTimes.SECOND) < next.toEpochSecond();
   }
 
   /** In a skipped or a repeated hour, this is the offset from before the change. */

@@ -136,16 +136,7 @@ final class BoxedCall implements Evaluator {
     if (!LongLoops.within(values, Long.MAX_VALUE - 1, argument.size())) {
       return null;
     }
-    long[] results = new long[argument.size()];
-    for (int row = 0, previous = -1; row < results.length; row++) {
-      if (nulls == null || !nulls[row]) {
-        results[row] =
-            previous >= 0 && values[row] == values[previous]
-                ? results[previous]
-                : loop.applyAsLong(values[row]);
-        previous = row;
-      }
-    }
+    long[] results = Plateaus.apply(loop, values, nulls, argument.size());
     return form == Form.DECIMALS
         ? new Vector.Decimals(results, 0, nulls, results.length)
         : new Vector.Longs(results, nulls, results.length);

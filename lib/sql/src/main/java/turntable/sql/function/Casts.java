@@ -16,6 +16,7 @@ import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
 import turntable.sql.type.LocalClock;
 import turntable.sql.type.NamedType;
+import turntable.sql.type.Rising;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -42,7 +43,7 @@ public final class Casts {
       boolean timestamp = from.kind() == TypeKind.TIMESTAMP || from.kind() == TypeKind.TIMESTAMPTZ;
       LocalClock clock = new LocalClock(zone);
       return timestamp && to.equals(SqlType.DATE)
-          ? moment -> DateTimes.date(clock.toLocal(moment))
+          ? new Rising(moment -> DateTimes.date(clock.toLocal(moment)), clock::runsEvenly)
           : null;
     }
 

@@ -21,6 +21,7 @@ import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.LocalClock;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.Rising;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TimeField;
 import turntable.sql.type.TypeKind;
@@ -210,29 +211,32 @@ final class DateTimeFields {
     if (unit.compareTo(TimeField.DAY) < 0) {
       long micros = microsIn(unit);
       LocalClock clock = new LocalClock(zone);
-      return moment ->
-          DateTimes.checkTimestamp(moment - Math.floorMod(clock.toLocal(moment), micros));
+      return new Rising(
+          moment -> DateTimes.checkTimestamp(moment - Math.floorMod(clock.toLocal(moment), micros)),
+          clock::runsEvenly);
     }
     return byLocalDate(zone, date -> startOf(unit, LocalDate.ofEpochDay(date), zone));
   }
 
   /** A function of the local date, which is computed again only when that changes. */
   private static LongUnaryOperator byLocalDate(ZoneId zone, LongUnaryOperator function) {
-    return new LongUnaryOperator() {
-      private final LocalClock clock = new LocalClock(zone);
-      private long lastDate = DateTimes.INFINITY;
-      private long lastResult;
+    LocalClock clock = new LocalClock(zone);
+    LongUnaryOperator remembering =
+        new LongUnaryOperator() {
+          private long lastDate = DateTimes.INFINITY;
+          private long lastResult;
 
-      @Override
-      public long applyAsLong(long moment) {
-        long date = DateTimes.date(clock.toLocal(moment));
-        if (date != lastDate) {
-          lastResult = function.applyAsLong(date);
-          lastDate = date;
-        }
-        return lastResult;
-      }
-    };
+          @Override
+          public long applyAsLong(long moment) {
+            long date = DateTimes.date(clock.toLocal(moment));
+            if (date != lastDate) {
+              lastResult = function.applyAsLong(date);
+              lastDate = date;
+            }
+            return lastResult;
+          }
+        };
+    return new Rising(remembering, clock::staysInOneDay);
   }
 
   /** The extraction of a field that is a whole number, or null for any other. */
@@ -248,7 +252,8 @@ final class DateTimeFields {
     return switch (field) {
       case HOUR -> {
         LocalClock clock = new LocalClock(zone);
-        yield moment -> DateTimes.timeOfDay(clock.toLocal(moment)) / HOUR;
+        yield new Rising(
+            moment -> DateTimes.timeOfDay(clock.toLocal(moment)) / HOUR, clock::staysInOneDay);
       }
       case DAY, WEEK, MONTH, QUARTER, YEAR, DOW, ISODOW, DOY -> byLocalDate(zone, ofDate);
       default -> null;

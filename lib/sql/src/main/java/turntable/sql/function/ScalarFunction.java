@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.Environment;
+import turntable.sql.type.Rising;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -102,6 +103,7 @@ public record ScalarFunction(
     /**
      * The function of that argument, given the others, or null if there is no faster form. One
      * thread uses it, and never on either end of {@code long}. A numeric result is a whole number.
+     * If it is a {@link Rising}, it is called for few of the rows that share a result.
      */
     @Nullable LongUnaryOperator over(
         int varying, @Nullable Object[] arguments, Environment environment);

@@ -37,6 +37,20 @@ public final class LocalClock {
     return DateTimes.toLocal(instant, zone);
   }
 
+  /** Whether the offset is the same from one finite instant through a later one. */
+  public boolean runsEvenly(long first, long last) {
+    if (first < from || first >= until) {
+      surround(first);
+    }
+    return last < until;
+  }
+
+  /** As {@link #runsEvenly}, and the clock shows one date all the while. */
+  public boolean staysInOneDay(long first, long last) {
+    return runsEvenly(first, last)
+        && DateTimes.date(toLocal(first)) == DateTimes.date(toLocal(last));
+  }
+
   private void surround(long instant) {
     ZoneRules rules = zone.getRules();
     Instant second = Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.SECOND));

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Compiled;
+import turntable.engine.run.DataRows;
 import turntable.engine.run.PlannedQuery;
 import turntable.kernel.DataSource;
 import turntable.kernel.IndexOffer;
@@ -29,7 +30,6 @@ import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
-import turntable.engine.run.DataRows;
 
 /**
  * One query of a statement. It is planned anew for each mix of table sizes and indexes that it

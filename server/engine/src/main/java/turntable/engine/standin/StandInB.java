@@ -23,6 +23,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 
 /** Engine B without Spark: Spark's dialect, run by the kernel. */
 public record StandInB(Resources resources) implements QueryEngine {
@@ -51,6 +52,11 @@ public record StandInB(Resources resources) implements QueryEngine {
     @Override
     public List<SqlType> types() {
       return query.types();
+    }
+
+    @Override
+    public TypeCodec[] codecs() {
+      return query.codecs();
     }
 
     @Override
