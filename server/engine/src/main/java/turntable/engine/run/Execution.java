@@ -553,6 +553,11 @@ public final class Execution {
     }
 
     @Override
+    public void noteLatest(long sequenceId) {
+      job.draws().noteLatest(sequenceId);
+    }
+
+    @Override
     public List<EntryChange> premises() {
       return premises;
     }

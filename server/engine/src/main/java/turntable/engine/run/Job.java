@@ -409,6 +409,10 @@ public final class Job {
       boolean goesOn = reply instanceof Reply.Again || reply instanceof Reply.Drafted;
       List<DrawLog.Run> unused = goesOn ? List.of() : draws.removeAhead();
       unused.forEach(this::noteUnused);
+      Reply.LastValue latest = drawn == null ? null : drawn.get(draws.latest());
+      if (latest != null && reply instanceof Reply.Failed) {
+        noteDraw(latest.sequenceId(), latest.value(), latest.turn());
+      }
       List<Reply.LastValue> values = lastValues();
       drawn = null;
       Retrace.Trail trail = trailFor(reply);
