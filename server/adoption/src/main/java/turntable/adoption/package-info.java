@@ -8,6 +8,10 @@
  *       since. So no table goes back to an earlier state of its source.
  *   <li>Nothing here changes a source, but for the tag that a take-over sets.
  * </ul>
+ *
+ * <p>The {@code Adopter} has a source described, and commits that as the table's oldest run. The
+ * {@code Follower} looks for later snapshots, and {@code CatchUp} commits each. {@code TakeOver}
+ * ends the following, after which writes are ordinary layers on top.
  */
 @NullMarked
 package turntable.adoption;
