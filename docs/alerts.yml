@@ -11,7 +11,7 @@ groups:
         expr: (sum(turntable_catalog_leader) or vector(0)) == 0
         for: 30s
         annotations:
-          summary: No statement can run. See "When a person must act" in catalog.md.
+          summary: No statement can run. See docs/operate/recovery.md.
       - alert: TurntableCatalogMemberMissing
         expr: max by (health) (turntable_catalog_members{health!="up"}) > 0
         for: 2m

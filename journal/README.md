@@ -138,6 +138,8 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Why the checks passed a build that lost writes](runs/blind-checks.md)
 - [Figures before the redesign](runs/figures-before-the-redesign.md)
 - [Figures with pieces](runs/figures-with-pieces.md)
+- [The figures of a4f7e0ac](runs/figures-of-a4f7e0ac.md)
+- [Figures of single parts](runs/figures-of-parts.md)
 - [The figures of release 0.1.0](runs/first-release-figures.md)
 - [High rates on one machine](runs/high-rates.md)
 - [What binds on large machines](runs/large-machines.md)

@@ -4,7 +4,7 @@
 By the code, a read of the largest table made five (three manifests, a page index, a page), and then as many again for each newer run.
 We did not time that version.
 
-**What we chose.** [Storage](../../docs/storage.md#at-scale) has the figures.
+**What we chose.** [Storage](../runs/figures-of-parts.md#storage-at-scale) has the figures.
 
 | Change | Saves | Costs |
 | --- | --- | --- |

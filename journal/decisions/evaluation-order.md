@@ -33,7 +33,7 @@ aggregate had become a join, a condition on it ran for groups that no outer row 
 | Spark needs `LATERAL` for a subquery in `ON`, and row numbers for a correlated `LIMIT` | Outer joins are reduced before the rewrite, and `PlainForms` undoes both |
 
 Along the way, batches of 100,000 statements had up to 5 such differences. **Wrong guess:** we expected most of the 309 to be
-differences between the engines. Nearly all were PostgreSQL against both. What is left is in [the manual](../../docs/sql.md).
+differences between the engines. Nearly all were PostgreSQL against both. What is left is in [the manual](../../docs/sql/supported.md).
 
 **The last differences.** A million statements (seeds 11 to 14) still had 14 on which the engines parted, nine of them a `FULL JOIN`
 with a subquery in `ON`. They are too rare to steer by, so we ran a grammar of only such joins and recursive `UNION`s: 40,000

@@ -1,6 +1,6 @@
 # One statement, one meaning
 
-Four rules, [stated in the architecture](../../docs/architecture.md#rules-for-every-path), and how far each is in one place. No cost was measured.
+Four rules, [stated in the architecture](../../server/proxy/src/main/java/turntable/proxy/package-info.java), and how far each is in one place. No cost was measured.
 
 | Rule | In one place | Not so | Cost |
 | --- | --- | --- | --- |

@@ -30,7 +30,7 @@ The first generator sent only perfect payments, which made 9,000 a second while 
 `BenchCheckerTest` has eight more kinds of tampering for these. The first audit passed three of them: an overdraft in a payment that was rolled back, one in a payment that lacked its parent,
 and a stamp that reached the history but not the account. It still does not check what a failed payment was told before its error.
 
-The audit asks more than Turntable promises in one case. After a failure, [two holders of a lock may both get answers](../../docs/transactions.md#flips-and-failures) until one commits.
+The audit asks more than Turntable promises in one case. After a failure, [two holders of a lock may both get answers](../../docs/sql/transactions.md#flips-and-failures) until one commits.
 If the one that drew its ids later is rolled back, its balances lack the other's fee, and the audit calls them wrong. This is reasoned, and has not been seen.
 It is not excused, because the generator cannot tell it from a lock that a planned flip has lost.
 

@@ -61,7 +61,7 @@ cannot confirm it. The test now prints each first answer, and fails on a timeout
 
 ## The demo on a crowded machine
 
-The demo of [the manual](../../docs/spark.md), on 20 cores that other work kept at a load average of about 150. No figure from a quiet machine exists yet.
+The demo of [the manual](../../docs/operate/spark.md), on 20 cores that other work kept at a load average of about 150. No figure from a quiet machine exists yet.
 It made 21 moves, and checked 1,083 statements with none wrong, lost or unserved, and 15 refusals retried.
 
 | Wait in ms, p50 / p99 | Before, on A | During the moves | After, on Spark |

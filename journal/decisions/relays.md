@@ -10,7 +10,7 @@ one of them, so nothing merges: five members would each get a message for nearly
 | Relays that mirror the state | Not built. Each would apply every commit and need the catalog's 1 GB, and read points would still need the majority. |
 | Several Raft groups | Not built. One position would no longer name a snapshot of all tables, transfers would need two-phase commit, and no measurement found the one log to be the limit. |
 
-The machines were shared, and [scaling](../../docs/scaling.md#the-catalog-alone) has the method. A relay is the catalog's own client,
+The machines were shared, and [scaling](../runs/figures-of-a4f7e0ac.md#the-catalog-alone) has the method. A relay is the catalog's own client,
 served over the network. So members can relay too, which is how a node gets around a cut to the leader.
 
 ## What failed

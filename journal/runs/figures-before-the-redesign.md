@@ -1,7 +1,7 @@
 # Figures before the redesign
 
 These were the manual's figures at c0b366e6. Their verdict on M8 was wrong: it came from counting in the code, and
-[measured round trips](../../docs/performance.md#network-round-trips) miss the target.
+[measured round trips](figures-of-a4f7e0ac.md#network-round-trips) miss the target.
 
 ## The main job
 
@@ -24,7 +24,7 @@ No run had a wrong answer, a lost write or an error. Waits are in ms, during the
 | | A catalog member's resident memory, GB | 1.3, 1.3, 1.4 | 0.9, 0.9, 0.9 | |
 
 So during the move the short p99 is 5 to 10% higher than in bb3bc28b, and a run takes 5.5% more processor time. Before the move, each run of ffc9712d had waits of about 0.1 s, whose cause is not known; the p99 of writes reached 25.4 ms in one. They make M3's ratio say nothing.
-Most of the cores [poll](../../docs/architecture.md#threads). The generator was late by 0.5 to 0.7 ms at the p99.
+Most of the cores [poll](../../lib/net/src/main/java/turntable/net/package-info.java). The generator was late by 0.5 to 0.7 ms at the p99.
 
 Some statements that Ledgerline does not send pay for their locks. These round trips are counted in the code, not timed:
 
@@ -82,14 +82,14 @@ Under the overload a busy row's queue gave `40001` 20,681 times in all, and one 
 | W1 | Inserts into one table, 200 clients | 3,000/s; PostgreSQL's | 32,800/s against 70,200, without flips or readers | Goal **missed**; not run through flips |
 | W2 | Updates of one row, 8 and 200 clients | 1,000/s; 2x PostgreSQL | 8,100/s against 3,100; 7,100 against 2,400 | Goal met |
 | W4 | TPC-B, and one pair of rows, against PostgreSQL | Half; 2x | 0.37 and 0.64 | **Missed** for TPC-B |
-| I1 | By an index, against by key | 3x; 1.5x | [Indexes](../../docs/indexes.md#speed) | Needed met while an engine's cache holds the table |
-| F2 | Stall at one node's fault | 2 s, 5 s; 0.3 s, 1 s | [Large clusters](../../docs/scaling.md#one-node-at-fault) | **Missed** |
+| I1 | By an index, against by key | 3x; 1.5x | [Indexes](figures-of-parts.md#indexes) | Needed met while an engine's cache holds the table |
+| F2 | Stall at one node's fault | 2 s, 5 s; 0.3 s, 1 s | [Large clusters](many-machine-figures.md#one-node-at-fault) | **Missed** |
 | F3 | Broken promises | None | No wrong answer or lost write in 500,795 operations under faults, partitions and power cuts included. Batches of about 100 statements took up to 15 s, and one `CREATE INDEX` 27 s across a power cut. | **Missed** on the 10 seconds |
 | F4 | Nodes killed by heavy work | None | None in half an hour of 1,000 clients on 8 cores. 67% of the heavy statements got `40001`, and the p99 of short reads and writes was 200 and 315 ms. | No node died; the test's limit of 250 ms is **missed** |
-| D1 | Differences from PostgreSQL | None | [SQL](../../docs/sql.md#how-it-is-tested), and the [known issues](../../README.md#known-issues) | **Missed** by the few listed there |
+| D1 | Differences from PostgreSQL | None | [SQL](figures-of-parts.md#generated-statements), and the [known issues](../../README.md#known-issues) | **Missed** by the few listed there |
 | D2 | Planted drift | All; 9 in 10 before any client | [Blind trials](../decisions/drift-checks.md) | Met after changes; each blind trial **missed** |
 | D3 | PostgreSQL's regression scripts that give the same | 80%; 95% | 72.6% on each engine | **Missed** |
-| S1, S2, S5 | Rates on many machines | | [Large clusters](../../docs/scaling.md#measured) | **Missed** |
+| S1, S2, S5 | Rates on many machines | | [Large clusters](figures-of-a4f7e0ac.md#large-clusters) | **Missed** |
 
 W1, W2 and W4 are the median of three runs of `testing/benchmarks/writes.sh`, against the best of three of PostgreSQL between them. W3, L1, L2, F1, Q1 to Q3, S3 and S4 were last
 measured on [release 0.1.0](../runs/first-release-figures.md).

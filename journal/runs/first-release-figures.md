@@ -79,21 +79,21 @@ With the load generator, the machine kept 17.8 cores busy, and the baseline 13.3
 | M5 | Twice that rate | Refusals, no collapse, normal 10 s after | Overload brings refusals, but waits grow past 30 s. Recovery from a rate that holds was not measured | **Missed** |
 | W1 | Commits to one table through flips, p99 under 25 ms | 3,000/s; 40,000/s | At 3,000/s with readers, 7.4 ms before and 30.9 ms through 11 flips in about 9 s | **Missed** |
 | W2 | Updates of one row | 1,000/s; 2x PostgreSQL | [Below](#single-tasks) | Needed met; Goal met with 200 clients, **missed** with 8 |
-| W3 | After an hour at 300 commits/s | p99 within 1.2x; bounded | [Storage](../../docs/storage.md#an-hour-of-commits) | Bounded; the p99 is **not shown**, since the machine's load doubled |
+| W3 | After an hour at 300 commits/s | p99 within 1.2x; bounded | [Storage](figures-of-parts.md#an-hour-of-commits) | Bounded; the p99 is **not shown**, since the machine's load doubled |
 | L1 | A 40-minute read and write through flips | Both right; neither starts over | [Long writes](../decisions/long-writes.md) | Goal met, in one run |
 | L2 | Attempts for each short commit; short p99 against no job | 1.05, 2x; 1.01, 1.2x | The same page, on a shared machine | Needed met; the p99's Goal met in one run of two |
-| F1 | Stale commits that arrive, and none commits | 10,000 | [Faults](../../docs/faults.md#check-it) | Met |
+| F1 | Stale commits that arrive, and none commits | 10,000 | [Faults](../../docs/develop/fault-tests.md) | Met |
 | F2 | Stall when a node is killed; frozen or cut off | 2 s, 5 s; 0.5 s, 1.5 s | [Below](#stalls), and the plot above | Goal met with light traffic; over 5 s once when clients fought over rows |
-| F3 | Broken promises | None | [Faults](../../docs/faults.md#check-it) | Met |
-| D1 | Differences from PostgreSQL | None | [SQL](../../docs/sql.md#how-it-is-tested) | **Missed** by the few listed there |
+| F3 | Broken promises | None | [Faults](../../docs/develop/fault-tests.md) | Met |
+| D1 | Differences from PostgreSQL | None | [SQL](figures-of-parts.md#generated-statements) | **Missed** by the few listed there |
 | D2 | Planted drift | All caught in 60 s; 9 in 10 before any client | [Drift](../decisions/drift-checks.md#results) | Met after changes; the blind trial **missed** |
 | Q1 | TPC-H at scale 10 against PostgreSQL | Within 3x; 2x faster | [Below](#tpc-h-at-scale-10) | Goal met on 21 of the 22 queries taken together |
 | Q2 | Proxy CPU against Pgpool-II | Level; half | [Below](#single-tasks) | Goal met at ccef01c; **not measured** since threads poll |
 | Q2 | An uncached rewrite against Calcite | Level; 10x faster | The same: 6 to 9 times as fast | Needed met, Goal **missed** |
 | Q3 | `COPY` in and a result out against PostgreSQL | Within 2x; 2x faster | The same | Needed met, Goal **missed** |
-| S1, S2 | The rate on 1,000 machines, and for each machine | 25,000/s, 70%; 250,000/s, 90% | [Large clusters](../../docs/scaling.md#measured) | **Missed** |
-| S3 | Metadata of 2.4 million files: a pruned plan, a restart | 100 ms, 30 s; 10 ms, 5 s | [Storage](../../docs/storage.md#metadata) | Plans meet the Goal once warm, and **miss** Needed at first; the restart meets Needed |
-| S4 | First read of a cold table in 50 GB | 250 ms; 100 ms | [Storage](../../docs/storage.md#cold-tables) | Needed met; Goal met by 9 reads in 10 |
+| S1, S2 | The rate on 1,000 machines, and for each machine | 25,000/s, 70%; 250,000/s, 90% | [Large clusters](figures-of-a4f7e0ac.md#large-clusters) | **Missed** |
+| S3 | Metadata of 2.4 million files: a pruned plan, a restart | 100 ms, 30 s; 10 ms, 5 s | [Storage](figures-of-parts.md#metadata) | Plans meet the Goal once warm, and **miss** Needed at first; the restart meets Needed |
+| S4 | First read of a cold table in 50 GB | 250 ms; 100 ms | [Storage](figures-of-parts.md#cold-tables) | Needed met; Goal met by 9 reads in 10 |
 
 ## Beside other systems
 

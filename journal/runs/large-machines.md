@@ -1,12 +1,12 @@
 # What binds on large machines
 
-The figures are in [scaling](../../docs/scaling.md#machines-of-8-cores). The aim was 500,000 statements/s with transfers. The first runs, on
+The figures are in [scaling](many-machine-figures.md). The aim was 500,000 statements/s with transfers. The first runs, on
 74 machines, held 40,000, and served 246,000 without transfers. Once the catalog added merged increments, 31 machines held 80,000 and served 160,000.
 A run on 600 cores was planned, but the machines were refused twice, so nothing shows how the present code does at that size.
 
 ## With merging: the packets
 
-One transaction in a thousand was [traced](../../docs/operations.md#find-where-time-goes) at 100,000/s, through the move and the death. Means, in ms:
+One transaction in a thousand was [traced](../../docs/operate/monitoring.md#trace-statements) at 100,000/s, through the move and the death. Means, in ms:
 
 | Step | Reads under 40 ms (3,223) | Slower reads (56) | Transfers over 40 ms (149) |
 | --- | --- | --- | --- |

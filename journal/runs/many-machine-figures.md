@@ -55,7 +55,7 @@ or two faults. With no fault it was 0.1.
 | Proxy; in the first three cases its clients lose their connections | 1.8 | Hidden by that stall | **11** | 3.9; a dashboard or catalog query **6.4** |
 
 None of 14.5 million statements was wrong, and no write was lost. 2,734 were refused and sent again, and 2,945 lost their connections.
-**F2 was missed:** it needs 2 s after a kill, 5 s otherwise, and never over 10 s. In these runs a node that restarted took all its tables at once, not [in waves](../../docs/operations.md#restart-every-node).
+**F2 was missed:** it needs 2 s after a kill, 5 s otherwise, and never over 10 s. In these runs a node that restarted took all its tables at once, not [in waves](../../docs/operate/restarts.md#restart-every-node).
 
 ### Machines of one core
 
@@ -116,5 +116,5 @@ flusher ran there. The other three, including the 12 s wait, have run only on on
 | 80,000, with no busy row | 8 proxies, 5 + 5 engine nodes, and the same catalog. Give blob nodes 2 cores: those of one were 90% busy. | Measured, through a move and a death |
 | 160,000, with no busy row and a p99 of 0.5 s | 7 proxies and 5 nodes of one engine | Measured; they were 70 to 90% busy |
 | 250,000, with no busy row | At least 25 proxies, 16 + 16 engine nodes, and catalog members of 8 cores | Estimate. The p99 on such a network would probably pass 50 ms. |
-| 600 TB | 1.8 PB for three copies, such as 60 blob nodes of 40 TB, or [S3](../../docs/storage.md) | Estimate |
+| 600 TB | 1.8 PB for three copies, such as 60 blob nodes of 40 TB, or [S3](../../docs/operate/storage.md) | Estimate |
 

@@ -18,4 +18,4 @@ processors' time, so its figures stand in brackets.
 | M7 | Cores, the generator's included | 14.6, 15.0 (15.7) | 17.1, 17.5 (16.7) | 1.5x PostgreSQL; half |
 | | An engine's resident memory, GB | 8 (10) | 3 | |
 
-The p99 is no lower than 0.1.0's; [the journal](slow-writes.md#the-limit) says why. Most of the cores [poll](../../docs/architecture.md#threads).
+The p99 is no lower than 0.1.0's; [the journal](slow-writes.md#the-limit) says why. Most of the cores [poll](../../lib/net/src/main/java/turntable/net/package-info.java).

@@ -3,7 +3,7 @@
 **Problem.** Writes are 18% of short statements, so their slowest twentieth is the short p99. The aim was half of 891571a's p99 during a move.
 [The tail](tail.md) had blamed the disk and wake-ups, by elimination.
 
-**How we knew.** [Traces](../../docs/operations.md#find-where-time-goes) of every transaction, summed by `testing/benchmarks/traces.py`. Tracing all of them added
+**How we knew.** [Traces](../../docs/operate/monitoring.md#trace-statements) of every transaction, summed by `testing/benchmarks/traces.py`. Tracing all of them added
 about a tenth to the median. These are means in µs at 8879806, with 8,000 tables on a quiet 32-core machine. *Slow* is 2.5 ms or more inside the proxy.
 
 | | A write of 1 to 2.5 ms | A slow one, before the move | During it | A transfer under 2.5 ms | A slow one, during the move |

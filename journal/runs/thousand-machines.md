@@ -1,6 +1,6 @@
 # Why 1,000 machines did not hold 25,000 statements/s
 
-The figures are in [scaling](../../docs/scaling.md#measured). The machines were shared and slow, and there was one cluster, for 25 minutes.
+The figures are in [scaling](figures-of-a4f7e0ac.md#large-clusters). The machines were shared and slow, and there was one cluster, for 25 minutes.
 The 250-machine step was skipped.
 
 We expected the catalog to be the limit, and about 2,000 to 3,000/s from 30 machines. They held 6,000, and the catalog alone 85,000.

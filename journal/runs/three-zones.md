@@ -51,7 +51,7 @@ That takes 120 cores, with catalog members on machines of their own, and 40 for 
 
 ## The second run: 120 cores
 
-It ran 6e9b3173 with the three changes to payments that followed it. The manual has [its figures](../../docs/scaling.md#the-peak-day-in-three-zones).
+It ran 6e9b3173 with the three changes to payments that followed it. The manual has [its figures](figures-of-a4f7e0ac.md#the-peak-day-in-three-zones).
 
 **The rate doubled, as predicted.** Reads had a p99 of 55 ms at 30,000/s, and the busiest row filled between 60,000 and 75,000/s, against 25,000 to 35,000 before. Both the machines and the code
 had changed, so this does not show what each gained. At 90,000/s about 83,000 were served, and a generator's machine was 90% busy. The catalog's leader never used over 1.3 cores.

@@ -47,7 +47,7 @@ The six broken windows were a wrong guess about the parser: `v = 'a'` and `v::te
 Parting by both keys was the simpler try. It broke a written case, because PostgreSQL joins neighbouring rows whose own key is equal.
 
 Of the last 25, 14 were queries that PostgreSQL rejects with `42803`, such as `b IS UNKNOWN` under the key `b IS NULL`. The next section is about those.
-In the other 11 PostgreSQL's answer follows from its plan: which row of a group it has kept (9), or that it skips a window's sort, for a constant or after a single sorted rollup (2). No rule over the query gives those, so [the manual](../../../docs/sql.md) names them.
+In the other 11 PostgreSQL's answer follows from its plan: which row of a group it has kept (9), or that it skips a window's sort, for a constant or after a single sorted rollup (2). No rule over the query gives those, so [the manual](../../../docs/sql/supported.md) names them.
 
 **Upgrades.** An earlier try took bodies in and was taken back: once the key replaced a query's only call, the proxy sent the query whole, and an older engine still found the call.
 Now the plan holds both readings (`StoredBodies.either`), and `Pieces` picks the new one only under the third division. A stored view that relies on `s` and `s COLLATE "C"` being one key still binds.

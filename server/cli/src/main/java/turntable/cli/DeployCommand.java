@@ -20,7 +20,9 @@ import turntable.cli.cluster.ZoneLosses;
     description =
         "Make each machine's settings, certificate and systemd units, and HAProxy's settings, from one description.")
 final class DeployCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DESCRIPTION", description = "A JSON file; see docs/deployment.md.")
+  @Parameters(
+      paramLabel = "DESCRIPTION",
+      description = "A JSON file; see docs/operate/deployment.md.")
   private Path description = Path.of("");
 
   @Option(

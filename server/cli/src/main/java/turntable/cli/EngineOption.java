@@ -16,7 +16,7 @@ public final class EngineOption {
       names = "--engine-b",
       paramLabel = "NAME",
       description =
-          "Run this engine as engine B, in place of the built-in one: spark. See docs/spark.md.")
+          "Run this engine as engine B, in place of the built-in one: spark. See docs/operate/spark.md.")
   private @Nullable String name;
 
   public ClusterDescription applyTo(ClusterDescription cluster) {

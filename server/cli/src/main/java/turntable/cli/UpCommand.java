@@ -75,7 +75,7 @@ final class UpCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the cluster in "
               + directory.root()
-              + " has another engine B; to change it, see docs/spark.md");
+              + " has another engine B; to change it, see docs/operate/spark.md");
     }
     Bucket s3 = cluster.description().s3();
     if (size.bucket() != null && !size.bucket().equals(s3)) {

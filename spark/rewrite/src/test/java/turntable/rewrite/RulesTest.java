@@ -24,7 +24,7 @@ import turntable.sql.plan.Plans;
 import turntable.sql.plan.Rewritten;
 
 class RulesTest {
-  private static final Path MANUAL = Path.of("../../docs/rewrites.md");
+  private static final Path MANUAL = Path.of("../../docs/develop/rewrites.md");
   private static final ZoneId NEW_YORK = ZoneId.of("America/New_York");
 
   private final Warehouse warehouse = Warehouse.standard();
@@ -124,7 +124,7 @@ class RulesTest {
             """
             # Rewrite rules
 
-            These rules turn a PostgreSQL statement into the Spark SQL that [engine B](engine-b.md) runs. `EXPLAIN` names the ones
+            These rules turn a PostgreSQL statement into the Spark SQL that [engine B](engines.md) runs. `EXPLAIN` names the ones
             that a statement used. The examples are for a session in `America/New_York`.
 
             This page is made from `Rule.java`, by `./mvnw -pl :rewrite -am test -Dtest=RulesTest -Dupdate`.

@@ -19,7 +19,7 @@ public final class SparkOptions {
       names = "--spark-workers",
       paramLabel = "N",
       description =
-          "Workers of a Spark cluster for engine B's largest statements. See docs/spark-cluster.md.")
+          "Workers of a Spark cluster for engine B's largest statements. See docs/operate/spark.md.")
   int workers;
 
   @Option(
@@ -60,7 +60,7 @@ public final class SparkOptions {
       throw new IllegalArgumentException(
           "the cluster in "
               + directory.root()
-              + " has other Spark nodes; to change them, see docs/spark-cluster.md");
+              + " has other Spark nodes; to change them, see docs/operate/spark.md");
     }
     if (settings != null) {
       directory.write(SparkNodes.SETTINGS, Files.readString(settings));

@@ -34,9 +34,10 @@ import turntable.net.Network;
 import turntable.net.Transport;
 
 /**
- * Measures the catalog alone, under the requests of many nodes; docs/scaling.md says how to run it.
- * Each statement gets a read point. One in four then pulls a table's log, and one in eight commits.
- * It fills the catalog with tables that nothing can read, so give it a cluster of its own.
+ * Measures the catalog alone, under the requests of many nodes. The main method lists the
+ * arguments. Each statement gets a read point. One in four then pulls a table's log, and one in
+ * eight commits. It fills the catalog with tables that nothing can read, so give it a cluster of
+ * its own.
  */
 final class CatalogLoad {
   private static final int TABLES = 40_000;

@@ -7,7 +7,7 @@ import turntable.engineapi.StatementText;
 /**
  * All that an engine has to supply: it compiles text in its dialect into queries. Snapshots, staged
  * changes, locks, constraints, commits and the fence are the node's, and the same for every engine.
- * See docs/adding-an-engine.md.
+ * See docs/develop/engines.md.
  */
 public interface QueryEngine extends AutoCloseable {
   /** The service that the jars of an engine which is not built in provide. */

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One case of a case file. docs/contributing.md gives the format.
+ * One case of a case file. docs/develop/contributing.md gives the format.
  *
  * @param openBug the known issue that makes it fail
  */

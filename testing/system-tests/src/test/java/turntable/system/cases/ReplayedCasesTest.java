@@ -37,7 +37,9 @@ import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 import turntable.system.transactions.Client;
 
-/** Plays the cases again by each {@link Detour}. docs/contributing.md has its properties. */
+/**
+ * Plays the cases again by each {@link Detour}. docs/develop/contributing.md has its properties.
+ */
 @ToleratesPauses
 class ReplayedCasesTest {
   private static final int ONE_IN = Integer.getInteger("replays.oneIn", 40);

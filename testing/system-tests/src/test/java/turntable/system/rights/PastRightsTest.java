@@ -56,7 +56,7 @@ class PastRightsTest {
   /** Runs the commands of the page that are indented by so much. */
   private static void follow(String indent, String first) throws Exception {
     String steps =
-        Files.readAllLines(Path.of("../../docs/past.md")).stream()
+        Files.readAllLines(Path.of("../../docs/sql/past.md")).stream()
             .filter(line -> line.matches(indent + "\\S.*"))
             .collect(Collectors.joining("\n"));
     CLUSTER

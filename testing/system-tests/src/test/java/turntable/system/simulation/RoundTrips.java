@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Counts the round trips in sequence that common transactions take. Every link has the same delay
  * and nothing else takes time, so a count is a time divided by that of one trip. The client's own
  * trips are added, except that of a lone BEGIN. Nothing is rounded to whole trips, and no run of a
- * lone client is left out. docs/simulation.md explains the figures.
+ * lone client is left out. The package's comment explains the figures.
  */
 public final class RoundTrips {
   private static final int ONE_WAY_MILLIS = 5;

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import turntable.system.Detour;
 import turntable.system.Postgres;
 
-/** Its properties are described in docs/simulation.md. */
+/** Its properties are described in the package's comment. */
 class GeneratedInterleavingsTest {
   private static final int AT_ONCE = Integer.getInteger("interleavings.atOnce", 24);
   private static final int SHRUNK = Integer.getInteger("interleavings.shrunk", 5);
