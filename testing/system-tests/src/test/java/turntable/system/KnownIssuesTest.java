@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 @ToleratesPauses
 class KnownIssuesTest {
-  private static final Path ROOT = Path.of("../..");
+
   private static final Pattern LINE = Pattern.compile("(?m)^- `([a-z0-9-]+)`: ");
   private static final Pattern MARK =
       Pattern.compile("(?m)(?:^== open |^ *@ExpectedToFail\\(\\s*(?:value = )?\")([a-z0-9-]+)");
@@ -23,13 +23,14 @@ class KnownIssuesTest {
   @Test
   void theManualListsEachExpectedFailureOnce() throws IOException {
     Set<String> marked = new TreeSet<>();
-    try (Stream<Path> modules = Files.find(ROOT, 4, (path, _) -> path.endsWith("src/test"))) {
+    try (Stream<Path> modules =
+        Files.find(Manual.ROOT, 4, (path, _) -> path.endsWith("src/test"))) {
       for (Path tests : modules.toList()) {
         marked.addAll(marksUnder(tests));
       }
     }
-    List<String> listed = new ArrayList<>(names(LINE, ROOT.resolve("README.md")));
-    listed.addAll(names(LINE, ROOT.resolve("docs/known-issues.md")));
+    List<String> listed = new ArrayList<>(names(LINE, Manual.ROOT.resolve("README.md")));
+    listed.addAll(names(LINE, Manual.ROOT.resolve("docs/known-issues.md")));
     assertThat(listed).containsExactlyInAnyOrderElementsOf(marked);
   }
 

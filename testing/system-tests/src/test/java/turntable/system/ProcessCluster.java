@@ -84,6 +84,11 @@ public final class ProcessCluster implements Server {
         .toList();
   }
 
+  /** The quickest way to start the command, from any working directory. */
+  static List<String> launch() {
+    return LAUNCHER == null ? command() : List.of(Path.of(LAUNCHER).toAbsolutePath().toString());
+  }
+
   /** Runs a command with this cluster's --dir. */
   public Shell.Result turntable(String... arguments) {
     Map<String, String> all = new HashMap<>(variables);

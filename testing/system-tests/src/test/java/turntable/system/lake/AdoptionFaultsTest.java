@@ -6,23 +6,34 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.system.Manual;
 import turntable.system.Polling;
 import turntable.system.ProcessCluster;
 import turntable.system.TextRows;
 import turntable.system.protocol.Psql;
 
-/** The commands of the README, while the lake's writer runs, clients read and nodes fail. */
+/** A lake is adopted while its writer runs, clients read and nodes fail, and then by the README. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class AdoptionFaultsTest {
-  @TempDir Path directory;
+  @TempDir static Path directory;
+  @AutoClose static Lake lake;
+  @AutoClose static ProcessCluster cluster;
 
   /** Each batch has ten rows, and they are committed in order from 0. */
   private static final String STATE =
@@ -32,7 +43,13 @@ final class AdoptionFaultsTest {
   private final AtomicLong newestSeen = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
 
-  private void read(ProcessCluster cluster) {
+  @BeforeAll
+  static void start() throws Exception {
+    lake = new Lake(directory);
+    cluster = new ProcessCluster(directory.resolve("run"), Lake.KEYS);
+  }
+
+  private void read() {
     while (reading.get()) {
       try (Connection connection = cluster.connect()) {
         while (reading.get()) {
@@ -60,14 +77,11 @@ final class AdoptionFaultsTest {
 
   @Test
   void readersSeeWholeSnapshotsInOrderAndATakeOverMissesNone() throws Exception {
-    try (Lake lake = new Lake(directory);
-        ProcessCluster cluster = new ProcessCluster(directory.resolve("cluster"), Lake.KEYS);
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       lake.run("create('lake.events', batch(0))");
       lake.run("(appender := Appender('lake.events'))");
       lake.adopt(cluster, "*").checked();
-      List<Future<?>> readers =
-          List.of(threads.submit(() -> read(cluster)), threads.submit(() -> read(cluster)));
+      List<Future<?>> readers = List.of(threads.submit(this::read), threads.submit(this::read));
       long batches;
       try {
         awaitProgress(readers);
@@ -102,5 +116,25 @@ final class AdoptionFaultsTest {
           .isEqualTo("b");
       System.out.printf("%d reads during %d commits of the source%n", reads.get(), batches);
     }
+  }
+
+  /** It is here to share the lake and the cluster, which its first command finds running. */
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void theCommandsOfTheReadmeWork() throws Exception {
+    lake.run("create('sales.orders', pa.table({'id': [1, 2, 3]}))");
+    Map<String, String> variables = new HashMap<>(Lake.KEYS);
+    variables.put("CATALOG", lake.server().catalog());
+    variables.put("S3_ENDPOINT", lake.server().bucket().endpoint());
+    String port = cluster.environment().get("PGPORT");
+    String commands = Manual.commands("README.md").replace("--port 6400", "--port " + port);
+
+    assertThat(Manual.run(commands, directory, variables))
+        .containsPattern("payments +\\| b")
+        .contains("DELETE 1");
+    assertThat(Psql.query(cluster, "SELECT sum(id) FROM sales.orders")).isEqualTo("5");
+    assertThat(
+            Psql.query(cluster, "SELECT engine FROM turntable.routes WHERE table_name = 'orders'"))
+        .isEqualTo("b");
   }
 }
