@@ -1,5 +1,6 @@
 package turntable.kernel.aggregate;
 
+import turntable.kernel.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -132,6 +133,10 @@ public record Aggregation(
             ? arguments
             : Stream.concat(arguments.stream(), sortKeys.stream()).toList();
     Vector[] values = Evaluator.evaluateAll(inputs, rows, run);
+    if (states instanceof ArrangedStates) {
+      Vector[] kept = Rows.lent(new Batch(values, rows.size()), rows.scratch()).kept().toBatch().columns();
+      return () -> states.add(groups, groupCount, kept, rows.size());
+    }
     return () -> states.add(groups, groupCount, values, rows.size());
   }
 }

@@ -130,7 +130,7 @@ final class Groups {
     groups = table.ids(rows, false);
     Selection known = Selection.whereFound(groups, true);
     if (known.count() < rows.size()) {
-      overflow().add(Selection.whereFound(groups, false).of(rows), saved);
+      overflow().add(Selection.whereFound(groups, false).of(rows).kept(), saved);
     }
     return new Placed(known.of(rows), known.of(groups));
   }
@@ -147,7 +147,7 @@ final class Groups {
     if (groups == null) {
       full = true;
     } else if (table.size() > before) {
-      keys.add(KeyTable.firstRows(rows.select(keyColumns), groups, before, table.size()).toBatch());
+      keys.add(KeyTable.firstRows(rows.select(keyColumns), groups, before, table.size()).kept().toBatch());
       keyBytes += Batches.bytes(keys.getLast());
     }
     return groups;

@@ -16,8 +16,7 @@ public interface Evaluator {
 
   /** The rows for which this condition is true. */
   default Rows filter(Rows rows, Run run) {
-    Selection passed = Selection.whereTrue(evaluate(rows, run));
-    return rows.keep(passed.rows(), passed.count());
+    return Selection.keep(rows, Selection.isTrue(evaluate(rows, run)), true);
   }
 
   /**

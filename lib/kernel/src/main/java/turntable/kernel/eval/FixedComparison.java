@@ -58,15 +58,15 @@ record FixedComparison(Comparer comparer, Evaluator varying, Invariant fixed) im
     long[] values = Vectors.longs(vector);
     Interval wanted = values == null ? null : interval(vector, run);
     if (values == null || wanted == null) {
-      return Selection.whereTrue(compare(vector, rows, run)).of(rows);
+      return Selection.keep(rows, Selection.isTrue(compare(vector, rows, run)), true);
     }
     boolean[] nulls = Vectors.nulls(vector);
     if (nulls == null && wanted.holdsAll(values, rows.size())) {
       return rows;
     }
-    int[] passed = new int[rows.size()];
+    int[] passed = rows.scratch().ints(rows.size());
     int count = 0;
-    for (int row = 0; row < passed.length; row++) {
+    for (int row = 0, size = rows.size(); row < size; row++) {
       passed[count] = row;
       count += wanted.test(values[row]) & (nulls != null && nulls[row] ? 0 : 1);
     }

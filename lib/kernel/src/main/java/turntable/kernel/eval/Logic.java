@@ -42,8 +42,7 @@ record Logic(boolean isAnd, List<Evaluator> terms) implements Evaluator {
       for (Evaluator term : terms) {
         passed = Flags.either(passed, Selection.isTrue(term.evaluate(rows, run)), rows.size());
       }
-      return Selection.where(passed == null ? new boolean[rows.size()] : passed, true, rows.size())
-          .of(rows);
+      return Selection.keep(rows, passed == null ? new boolean[rows.size()] : passed, true);
     }
     if (!isAnd) {
       return Evaluator.super.filter(rows, run);

@@ -15,8 +15,7 @@ record NullTest(Evaluator operand, boolean wantsNull) implements Evaluator {
 
   @Override
   public Rows filter(Rows rows, Run run) {
-    return Selection.where(Flags.ofNulls(operand.evaluate(rows, run)), wantsNull, rows.size())
-        .of(rows);
+    return Selection.keep(rows, Flags.ofNulls(operand.evaluate(rows, run)), wantsNull);
   }
 
   @Override

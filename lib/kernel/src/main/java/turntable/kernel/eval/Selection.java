@@ -11,7 +11,15 @@ public record Selection(int[] rows, int count) {
 
   /** The rows whose flag is as wanted. The loop has no branch to mispredict. */
   public static Selection where(boolean[] flags, boolean wanted, int size) {
-    int[] rows = new int[size];
+    return where(flags, wanted, size, new int[size]);
+  }
+
+  /** Those of some rows whose flag is as wanted. */
+  public static Rows keep(Rows all, boolean[] flags, boolean wanted) {
+    return where(flags, wanted, all.size(), all.scratch().ints(all.size())).of(all);
+  }
+
+  private static Selection where(boolean[] flags, boolean wanted, int size, int[] rows) {
     int unwanted = wanted ? 0 : 1;
     int count = 0;
     for (int row = 0; row < size; row++) {

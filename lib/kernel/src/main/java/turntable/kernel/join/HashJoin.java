@@ -19,6 +19,11 @@ import turntable.kernel.spill.Spool;
  */
 public record HashJoin(JoinSpec spec, Operator probe, Operator build) implements Operator {
   @Override
+  public Operator lending() {
+    return new HashJoin(spec, probe.lending(), build);
+  }
+
+  @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     List<Spool> spools = spool(run, build.split(run, buildHints(spec, hints)));
     List<KeyHint> probeHints = probeHints(spec, hints);
@@ -94,7 +99,8 @@ public record HashJoin(JoinSpec spec, Operator probe, Operator build) implements
   }
 
   private static RowStream spilled(
-      JoinSpec spec, Run run, RowStream probes, List<Spool> spools, int level) {
+      JoinSpec spec, Run run, RowStream given, List<Spool> spools, int level) {
+    RowStream probes = given.map(Rows::kept);
     if (spec.keyTypes().isEmpty() || level == Partitions.MAX_LEVEL) {
       return new BlockJoin(spec, run, probes, spools).rows();
     }

@@ -54,6 +54,11 @@ public record LookupJoin(
   private static final int FILLED_GAP = 4;
 
   @Override
+  public Operator lending() {
+    return new LookupJoin(spec, probe.lending(), build, unique, slot, scannedShare, expectedProbes, readsAhead);
+  }
+
+  @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     Lookups lookups = new Lookups(run, HashJoin.buildHints(spec, hints));
     List<KeyHint> probeHints = HashJoin.probeHints(spec, hints);

@@ -11,6 +11,7 @@ import turntable.kernel.runtime.Run;
 /** Computes columns and passes others on. */
 public final class Project implements Operator {
   private final Operator input;
+  private final int inputWidth;
   private final List<Evaluator> computed;
   private final Pace pace;
   private final int[] origins;
@@ -22,6 +23,7 @@ public final class Project implements Operator {
   public Project(
       Operator input, int inputWidth, int[] origins, List<Evaluator> computed, Pace pace) {
     this.input = input;
+    this.inputWidth = inputWidth;
     this.origins = origins;
     this.computed = computed;
     this.pace = pace;
@@ -31,6 +33,11 @@ public final class Project implements Operator {
         places[i] = next++;
       }
     }
+  }
+
+  @Override
+  public Operator lending() {
+    return pace == Pace.FREE ? new Project(input.lending(), inputWidth, origins, computed, pace) : this;
   }
 
   @Override

@@ -102,7 +102,7 @@ final class GroupPlanner {
     Pace pace = Pace.of(arguments);
     Operator grouped =
         new HashAggregate(
-            keyed.operator(),
+            pace == Pace.FREE ? keyed.operator().lending() : keyed.operator(),
             Plans.types(layout),
             calls.stream().map(call -> Aggregation.compile(call, compiler)).toList(),
             keysOfNoRows,

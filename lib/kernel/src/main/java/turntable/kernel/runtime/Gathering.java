@@ -49,7 +49,7 @@ public final class Gathering implements RowStream {
     for (Rows rows = first;
         rows != null;
         rows = size < enough && bytes < maxBytes ? input.next() : null) {
-      parts.add(rows.toBatch());
+      parts.add(rows.kept().toBatch());
       size += rows.size();
       bytes += Batches.bytes(parts.getLast());
     }

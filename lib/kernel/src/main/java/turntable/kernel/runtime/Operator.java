@@ -22,6 +22,14 @@ public interface Operator {
     return open(run, hints, run.resources().maxStreams());
   }
 
+  /**
+   * The same node for a reader that is done with each batch when it asks for the next, or else has
+   * it {@link Rows#kept}. It may then use the same arrays for all.
+   */
+  default Operator lending() {
+    return this;
+  }
+
   /** A node with one stream, whose work starts when its first rows are asked for. */
   static Operator serial(Function<Run, RowStream> opener) {
     return (run, _, _) -> List.of(RowStream.deferred(() -> opener.apply(run)));

@@ -1,5 +1,6 @@
 package turntable.kernel.runtime;
 
+import turntable.kernel.vector.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
@@ -23,12 +24,14 @@ public final class Rows {
   private final Vector[] vectors;
   private final int[][] picks;
   private final int size;
+  private final Scratch scratch;
 
   public Rows(Vector[] vectors, int size) {
-    this(vectors, ALL_WHOLE, size);
+    this(vectors, ALL_WHOLE, size, Scratch.NONE);
   }
 
-  private Rows(Vector[] vectors, int[][] picks, int size) {
+  private Rows(Vector[] vectors, int[][] picks, int size, Scratch scratch) {
+    this.scratch = scratch;
     this.vectors = vectors;
     this.picks = picks;
     this.size = size;
@@ -36,6 +39,25 @@ public final class Rows {
 
   public static Rows of(Batch batch) {
     return new Rows(batch.columns(), batch.size());
+  }
+
+  /** Rows that last only until the scratch is reused, as does whatever is made from them. */
+  public static Rows lent(Batch batch, Scratch scratch) {
+    return new Rows(batch.columns(), ALL_WHOLE, batch.size(), scratch);
+  }
+
+  /** Rows that last: these, or a copy if they are {@link #lent}. */
+  public Rows kept() {
+    if (scratch == Scratch.NONE) {
+      return this;
+    }
+    Rows all = pick(sequence(0, size), size);
+    return of(new Rows(all.vectors, all.picks, size, Scratch.NONE).toBatch());
+  }
+
+  /** For arrays that need last no longer than these rows. */
+  public Scratch scratch() {
+    return scratch;
   }
 
   public int size() {
@@ -48,7 +70,7 @@ public final class Rows {
 
   public Vector column(int index) {
     if (pickOf(index) != WHOLE) {
-      vectors[index] = Vectors.gather(vectors[index], picks[index], size);
+      vectors[index] = Vectors.gather(vectors[index], picks[index], size, scratch);
       picks[index] = WHOLE;
     }
     return vectors[index];
@@ -76,7 +98,7 @@ public final class Rows {
       next[column] =
           earlier == WHOLE ? rows : twin < column ? next[twin] : compose(earlier, rows, count);
     }
-    return new Rows(vectors.clone(), next, count);
+    return new Rows(vectors.clone(), next, count, scratch);
   }
 
   /** As pick, for a list in ascending order without repeats. */
@@ -94,13 +116,13 @@ public final class Rows {
       chosen[i] = vectors[columns[i]];
     }
     if (picks == ALL_WHOLE) {
-      return new Rows(chosen, size);
+      return new Rows(chosen, ALL_WHOLE, size, scratch);
     }
     int[][] chosenPicks = new int[columns.length][];
     for (int i = 0; i < chosen.length; i++) {
       chosenPicks[i] = picks[columns[i]];
     }
-    return new Rows(chosen, chosenPicks, size);
+    return new Rows(chosen, chosenPicks, size, scratch);
   }
 
   /** These columns, then those of other rows of the same size. */
@@ -108,14 +130,15 @@ public final class Rows {
     int width = vectors.length;
     Vector[] both = Arrays.copyOf(vectors, width + other.vectors.length);
     System.arraycopy(other.vectors, 0, both, width, other.vectors.length);
+    Scratch shared = scratch == Scratch.NONE ? other.scratch : scratch;
     if (picks == ALL_WHOLE && other.picks == ALL_WHOLE) {
-      return new Rows(both, size);
+      return new Rows(both, ALL_WHOLE, size, shared);
     }
     int[][] bothPicks = new int[both.length][];
     for (int i = 0; i < both.length; i++) {
       bothPicks[i] = i < width ? pickOf(i) : other.pickOf(i - width);
     }
-    return new Rows(both, bothPicks, size);
+    return new Rows(both, bothPicks, size, shared);
   }
 
   public Batch toBatch() {

@@ -20,6 +20,11 @@ public record HintFilter(Operator input) implements Operator {
   private static final int MIN_BATCH_ROWS = 32;
 
   @Override
+  public Operator lending() {
+    return new HintFilter(input.lending());
+  }
+
+  @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     List<RowStream> streams = input.open(run, hints, maxStreams);
     for (KeyHint hint : hints) {

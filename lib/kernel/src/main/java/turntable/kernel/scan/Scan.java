@@ -1,5 +1,6 @@
 package turntable.kernel.scan;
 
+import turntable.kernel.vector.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import turntable.kernel.vector.Batches;
  * @param key the columns that begin the source's key, in its order
  * @param seeksAnyField whether a list of values helps the source on other fields too
  * @param computed what the filter implies for the source's indexes besides
+ * @param lends as {@link #lending} says
  */
 public record Scan(
     int slot,
@@ -31,7 +33,8 @@ public record Scan(
     @Nullable Bound[] bounds,
     int[] key,
     boolean seeksAnyField,
-    List<FieldBound> computed)
+    List<FieldBound> computed,
+    boolean lends)
     implements Operator {
   /** Seeking a key costs about as much as reading and joining this many rows. */
   public static final int SEEK_ROWS = 8;
@@ -55,6 +58,22 @@ public record Scan(
    * cheap.
    */
   private static final int DENSE_GAP = 32;
+
+  public Scan(
+      int slot,
+      int[] fieldIndexes,
+      List<Field> fields,
+      @Nullable Bound[] bounds,
+      int[] key,
+      boolean seeksAnyField,
+      List<FieldBound> computed) {
+    this(slot, fieldIndexes, fields, bounds, key, seeksAnyField, computed, false);
+  }
+
+  @Override
+  public Operator lending() {
+    return new Scan(slot, fieldIndexes, fields, bounds, key, seeksAnyField, computed, true);
+  }
 
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
@@ -113,7 +132,7 @@ public record Scan(
       Run run, DataSource source, List<Restriction> restrictions, int maxStreams) {
     List<RowStream> streams = new ArrayList<>();
     for (BatchStream batches : source.scan(fieldIndexes, restrictions, maxStreams)) {
-      streams.add(new Reader(run, batches));
+      streams.add(new Reader(run, batches, lends));
     }
     return streams.isEmpty() ? List.of(RowStream.EMPTY) : streams;
   }
@@ -199,12 +218,15 @@ public record Scan(
   private static final class Reader implements RowStream, Run.Held {
     private final Run run;
     private final BatchStream batches;
+    private final boolean lends;
+    private Scratch scratch = Scratch.NONE;
     private RowStream large = EMPTY;
     private boolean started;
     private boolean ended;
 
-    Reader(Run run, BatchStream batches) {
+    Reader(Run run, BatchStream batches, boolean lends) {
       this.run = run;
+      this.lends = lends;
       this.batches = batches;
     }
 
@@ -216,6 +238,10 @@ public record Scan(
       if (!started) {
         started = true;
         run.hold(this);
+        if (lends) {
+          scratch = Scratch.take();
+          batches.lend();
+        }
       }
       run.environment().checkCancelled();
       Rows rest = large.next();
@@ -223,15 +249,17 @@ public record Scan(
         return rest;
       }
       Batch batch = batches.next();
+      scratch.reuse();
       if (batch == null) {
         ended = true;
+        scratch.giveBack();
         run.free(this);
         return null;
       }
       if (batch.size() <= 4 * Batches.ROWS) {
-        return Rows.of(batch);
+        return Rows.lent(batch, scratch);
       }
-      large = RowStream.of(Rows.of(batch));
+      large = RowStream.of(Rows.lent(batch, scratch));
       return large.next();
     }
 

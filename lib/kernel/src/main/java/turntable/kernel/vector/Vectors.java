@@ -65,16 +65,20 @@ public final class Vectors {
 
   /** The first {@code count} of the listed rows. */
   public static Vector gather(Vector vector, int[] rows, int count) {
+    return gather(vector, rows, count, Scratch.NONE);
+  }
+
+  public static Vector gather(Vector vector, int[] rows, int count, Scratch scratch) {
     return switch (vector) {
       case Vector.Booleans v ->
           new Vector.Booleans(
               gather(v.values(), rows, count), gatherNulls(v.nulls(), rows, count), count);
       case Vector.Longs v ->
           new Vector.Longs(
-              gather(v.values(), rows, count), gatherNulls(v.nulls(), rows, count), count);
+              gather(v.values(), rows, count, scratch), gatherNulls(v.nulls(), rows, count), count);
       case Vector.Decimals v ->
           new Vector.Decimals(
-              gather(v.unscaled(), rows, count),
+              gather(v.unscaled(), rows, count, scratch),
               v.scale(),
               gatherNulls(v.nulls(), rows, count),
               count);
@@ -106,8 +110,8 @@ public final class Vectors {
     return new Vector.Boxed(values, count);
   }
 
-  private static long[] gather(long[] from, int[] rows, int count) {
-    long[] values = new long[count];
+  private static long[] gather(long[] from, int[] rows, int count, Scratch scratch) {
+    long[] values = scratch.longs(count);
     for (int i = 0; i < count; i++) {
       values[i] = from[rows[i]];
     }

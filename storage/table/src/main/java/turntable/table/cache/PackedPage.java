@@ -1,5 +1,6 @@
 package turntable.table.cache;
 
+import turntable.kernel.vector.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Vector;
@@ -10,8 +11,8 @@ import turntable.table.format.FileIndex;
 /**
  * The columns of a page that have been decoded so far, in one array. It is about as small as the
  * stored page, any value can be read alone, and the collector has nothing in it to trace. The array
- * starts with a head for each of the file's columns, which describes a {@link PackedColumn}. Every
- * vector that it gives is new.
+ * starts with a head for each of the file's columns, which describes a {@link PackedColumn}. No
+ * vector that it gives shares its bytes.
  */
 public record PackedPage(FileIndex index, int rows, byte[] bytes) {
   // Places in a head. A body's start is zero until the column is added.
@@ -73,9 +74,14 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
 
   /** Consecutive rows. */
   public Vector slice(int column, int first, int count) {
+    return slice(column, first, count, Scratch.NONE);
+  }
+
+  public Vector slice(int column, int first, int count, Scratch scratch) {
     if (entries(column) == 0) {
-      long[] numbers = numbers(column, first, count);
-      return vector(column, numbers, hasNulls(column) ? clearNulls(column, first, numbers) : null);
+      long[] numbers = scratch.longs(count);
+      unpack(column, first, count, numbers);
+      return vector(column, numbers, hasNulls(column) ? clearNulls(column, first, count, numbers) : null, count);
     }
     if (isWorthCoding(column, count)) {
       return Vector.Boxed.coded(
@@ -101,7 +107,7 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
           numbers[i] = number(column, picks[i]);
         }
       }
-      return vector(column, numbers, nulls);
+      return vector(column, numbers, nulls, count);
     }
     if (isWorthCoding(column, count)) {
       return Vectors.gather(slice(column, 0, rows), picks, count);
@@ -113,8 +119,7 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
     return new Vector.Boxed(values, count);
   }
 
-  private long[] numbers(int column, int first, int count) {
-    long[] values = new long[count];
+  private void unpack(int column, int first, int count, long[] values) {
     byte[] from = bytes;
     int width = width(column);
     int at = start(column) + first * width;
@@ -123,9 +128,10 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
     // A loop of its own for each common width lets the compiler use vector instructions.
     switch (width) {
       case 0 -> {
-        if (base != 0) {
-          Arrays.fill(values, base);
+        for (int i = 0; i < count; i++, base += step) {
+          values[i] = base;
         }
+        return;
       }
       case 1 -> {
         for (int i = 0; i < count; i++) {
@@ -147,25 +153,24 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
     for (int i = 0; step != 0 && i < count; i++) {
       values[i] += step * i;
     }
-    return values;
   }
 
   /**
    * Flags the NULLs among some rows and makes their numbers zero. Returns null if there is none.
    */
-  private boolean @Nullable [] clearNulls(int column, int first, long[] numbers) {
+  private boolean @Nullable [] clearNulls(int column, int first, int count, long[] numbers) {
     boolean[] nulls = null;
     int bitmap = bitmap(column);
-    for (int word = first / Long.SIZE; word * Long.SIZE < first + numbers.length; word++) {
+    for (int word = first / Long.SIZE; word * Long.SIZE < first + count; word++) {
       long bits = Bytes.longAt(bytes, bitmap + word * Long.BYTES);
       int offset = word * Long.SIZE - first;
       for (bits &= offset < 0 ? -1L << -offset : -1L; bits != 0; bits &= bits - 1) {
         int row = offset + Long.numberOfTrailingZeros(bits);
-        if (row >= numbers.length) {
+        if (row >= count) {
           break;
         }
         if (nulls == null) {
-          nulls = new boolean[numbers.length];
+          nulls = new boolean[count];
         }
         nulls[row] = true;
         numbers[row] = 0;
@@ -174,24 +179,24 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
     return nulls;
   }
 
-  private Vector vector(int column, long[] numbers, boolean @Nullable [] nulls) {
+  private Vector vector(int column, long[] numbers, boolean @Nullable [] nulls, int count) {
     return switch (index.encoding(column)) {
-      case DECIMAL -> new Vector.Decimals(numbers, index.scales()[column], nulls, numbers.length);
+      case DECIMAL -> new Vector.Decimals(numbers, index.scales()[column], nulls, count);
       case DOUBLE -> {
-        double[] values = new double[numbers.length];
+        double[] values = new double[count];
         for (int i = 0; i < values.length; i++) {
           values[i] = Double.longBitsToDouble(numbers[i]);
         }
         yield new Vector.Doubles(values, nulls, values.length);
       }
       case BOOLEAN -> {
-        boolean[] values = new boolean[numbers.length];
+        boolean[] values = new boolean[count];
         for (int i = 0; i < values.length; i++) {
           values[i] = numbers[i] != 0;
         }
         yield new Vector.Booleans(values, nulls, values.length);
       }
-      default -> new Vector.Longs(numbers, nulls, numbers.length);
+      default -> new Vector.Longs(numbers, nulls, count);
     };
   }
 

@@ -1,5 +1,7 @@
 package turntable.system.kernel;
 
+import java.util.Objects;
+import turntable.kernel.vector.Vectors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +22,7 @@ import turntable.sql.type.Types;
 
 /**
  * A source that returns no row outside its restrictions, so a restriction that is too tight gives a
- * wrong answer. It splits as finely as it may.
+ * wrong answer. It splits as finely as it may, and spoils each batch that it has only lent.
  */
 record StrictSource(List<Object[]> rows, List<SqlType> types) implements DataSource {
   private static final int BATCH_ROWS = 300;
@@ -42,7 +44,36 @@ record StrictSource(List<Object[]> rows, List<SqlType> types) implements DataSou
           coded(Batches.of(types, kept.subList(start, Math.min(kept.size(), start + BATCH_ROWS)))));
     }
     List<BatchStream> streams = new MemorySource(batches).scan(fields, restrictions, maxStreams);
-    return streams.size() == 1 ? streams : streams.stream().map(StrictSource::slow).toList();
+    return streams.stream()
+        .<BatchStream>map(stream -> new Spoiling(streams.size() == 1 ? stream : slow(stream)))
+        .toList();
+  }
+
+  private static final class Spoiling implements BatchStream {
+    private final BatchStream stream;
+    private boolean lends;
+    private Batch last;
+
+    Spoiling(BatchStream stream) {
+      this.stream = stream;
+    }
+
+    @Override
+    public void lend() {
+      lends = true;
+    }
+
+    @Override
+    public Batch next() {
+      if (lends && last != null) {
+        Stream.of(last.columns())
+            .map(Vectors::longs)
+            .filter(Objects::nonNull)
+            .forEach(values -> Arrays.fill(values, -77));
+      }
+      last = stream.next();
+      return last;
+    }
   }
 
   /** Gives text with few values as storage does, and with one value that no row has. */
