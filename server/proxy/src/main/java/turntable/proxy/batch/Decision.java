@@ -29,8 +29,12 @@ import turntable.sql.plan.BoundStatement;
  * one form of text, role and scope, under the definitions that its plan agrees with.
  */
 final class Decision {
-  /** On its engine, a read that usually takes longer goes behind those that do not. */
-  private static final int LIGHT_MICROS = 120;
+  /**
+   * On its engine, a read that usually takes longer goes behind those that do not, and to another
+   * thread. That costs two wake-ups and two packets, so it is only for reads that would outlast
+   * their turn on the network thread anyway.
+   */
+  private static final int LIGHT_MICROS = 400;
 
   /** What depends on the session's time zone. {@code forB} is null if B cannot run it. */
   record InZone(DriftGuard.Clearance clearance, Shipment forA, @Nullable Shipment forB) {}
