@@ -2,6 +2,9 @@ package turntable.sql.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -24,6 +27,9 @@ public final class WireBuffer {
           .mapToObj(number -> Integer.toString(number).substring(1))
           .collect(Collectors.joining())
           .getBytes(UTF_8);
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private byte[] bytes;
   private int size;
@@ -72,6 +78,10 @@ public final class WireBuffer {
   }
 
   public void setBigEndian(int at, long value, int width) {
+    if (width == Integer.BYTES) {
+      INTS.set(bytes, at, (int) value);
+      return;
+    }
     for (int i = 0; i < width; i++) {
       bytes[at + i] = (byte) (value >> (Byte.SIZE * (width - 1 - i)));
     }
@@ -122,7 +132,8 @@ public final class WireBuffer {
             .addDigits(magnitude % POWERS_OF_TEN[scale], scale);
   }
 
-  private void reserve(int more) {
+  /** Makes room for so many more bytes, at least. */
+  public void reserve(int more) {
     if (bytes.length - size < more) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), 4 * bytes.length));
     }

@@ -29,6 +29,7 @@ public final class DataRows implements AutoCloseable {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private static final int FIRST_BYTES = 512;
+  private static final int USUAL_VALUE_BYTES = 14;
   private static final int NULL_LENGTH = -1;
 
   private final BatchStream stream;
@@ -100,6 +101,9 @@ public final class DataRows implements AutoCloseable {
           return new Reply.Rows(out.toBytes(), count, true);
         }
         row = 0;
+        if (batch != null && count == 0) {
+          out.reserve(Math.clamp((long) batch.size() * codecs.length * USUAL_VALUE_BYTES, 0, bytes));
+        }
       }
       if (batch == null || out.size() >= bytes) {
         return new Reply.Rows(out.toBytes(), count, batch != null);
