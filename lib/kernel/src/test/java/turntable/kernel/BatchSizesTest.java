@@ -132,10 +132,10 @@ class BatchSizesTest {
   private String query() {
     String number = any(NUMBERS);
     String source = any(SOURCES);
-    return "SELECT %s, count(*), %s(%s), %s(%s) FILTER (WHERE %s), sum(%s) FROM %s WHERE %s GROUP BY 1 ORDER BY 1"
+    return "SELECT %s, count(*), %s%s), %s(%s) FILTER (WHERE %s), sum(%s) FROM %s WHERE %s GROUP BY 1 ORDER BY 1"
         .formatted(
             any(KEYS),
-            any(List.of("sum", "avg", "count", "min", "max")),
+            any(List.of("sum(", "avg(", "count(", "min(", "max(", "sum(DISTINCT ", "array_agg(")),
             number,
             any(List.of("sum", "min", "max")),
             number,

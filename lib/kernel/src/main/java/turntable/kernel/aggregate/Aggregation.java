@@ -1,6 +1,5 @@
 package turntable.kernel.aggregate;
 
-import turntable.kernel.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +16,7 @@ import turntable.kernel.eval.Selection;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.sort.Ordering;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Vector;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.plan.AggregateCall;
@@ -134,7 +134,8 @@ public record Aggregation(
             : Stream.concat(arguments.stream(), sortKeys.stream()).toList();
     Vector[] values = Evaluator.evaluateAll(inputs, rows, run);
     if (states instanceof ArrangedStates) {
-      Vector[] kept = Rows.lent(new Batch(values, rows.size()), rows.scratch()).kept().toBatch().columns();
+      Vector[] kept =
+          Rows.lent(new Batch(values, rows.size()), rows.scratch()).kept().toBatch().columns();
       return () -> states.add(groups, groupCount, kept, rows.size());
     }
     return () -> states.add(groups, groupCount, values, rows.size());

@@ -147,7 +147,10 @@ final class Groups {
     if (groups == null) {
       full = true;
     } else if (table.size() > before) {
-      keys.add(KeyTable.firstRows(rows.select(keyColumns), groups, before, table.size()).kept().toBatch());
+      keys.add(
+          KeyTable.firstRows(rows.select(keyColumns), groups, before, table.size())
+              .kept()
+              .toBatch());
       keyBytes += Batches.bytes(keys.getLast());
     }
     return groups;

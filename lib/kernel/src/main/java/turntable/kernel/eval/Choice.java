@@ -30,7 +30,7 @@ record Choice(List<Branch> branches, Evaluator otherwise, Form form) implements 
       Evaluator condition = branch.condition;
       Vector tested = (condition == null ? branch.result : condition).evaluate(left, run);
       boolean[] flags = condition == null ? Flags.ofNulls(tested) : Selection.isTrue(tested);
-      Selection taken = Selection.where(flags, condition != null, left.size());
+      Selection taken = Selection.among(left, flags, condition != null);
       if (taken.count() == left.size()) {
         pieces.add(
             new Piece(condition == null ? tested : branch.result.evaluate(left, run), places));
@@ -39,9 +39,9 @@ record Choice(List<Branch> branches, Evaluator otherwise, Form form) implements 
       if (taken.count() > 0) {
         Vector values =
             condition == null
-                ? Vectors.gather(tested, taken.rows(), taken.count())
+                ? Vectors.gather(tested, taken.rows(), taken.count(), left.scratch())
                 : branch.result.evaluate(taken.of(left), run);
-        Selection rest = Selection.where(flags, condition == null, left.size());
+        Selection rest = Selection.among(left, flags, condition == null);
         pieces.add(new Piece(values, places == null ? taken.rows() : taken.of(places)));
         places = places == null ? rest.rows() : rest.of(places);
         left = rest.of(left);

@@ -14,9 +14,14 @@ public record Selection(int[] rows, int count) {
     return where(flags, wanted, size, new int[size]);
   }
 
+  /** As {@link #where}, for a list that need last no longer than the rows. */
+  static Selection among(Rows all, boolean[] flags, boolean wanted) {
+    return where(flags, wanted, all.size(), all.scratch().ints(all.size()));
+  }
+
   /** Those of some rows whose flag is as wanted. */
-  public static Rows keep(Rows all, boolean[] flags, boolean wanted) {
-    return where(flags, wanted, all.size(), all.scratch().ints(all.size())).of(all);
+  static Rows keep(Rows all, boolean[] flags, boolean wanted) {
+    return among(all, flags, wanted).of(all);
   }
 
   private static Selection where(boolean[] flags, boolean wanted, int size, int[] rows) {

@@ -55,7 +55,8 @@ public record LookupJoin(
 
   @Override
   public Operator lending() {
-    return new LookupJoin(spec, probe.lending(), build, unique, slot, scannedShare, expectedProbes, readsAhead);
+    return new LookupJoin(
+        spec, probe.lending(), build, unique, slot, scannedShare, expectedProbes, readsAhead);
   }
 
   @Override

@@ -37,7 +37,9 @@ public final class Project implements Operator {
 
   @Override
   public Operator lending() {
-    return pace == Pace.FREE ? new Project(input.lending(), inputWidth, origins, computed, pace) : this;
+    return pace == Pace.FREE
+        ? new Project(input.lending(), inputWidth, origins, computed, pace)
+        : this;
   }
 
   @Override

@@ -1,9 +1,9 @@
 package turntable.kernel.runtime;
 
-import turntable.kernel.vector.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 

@@ -1,6 +1,5 @@
 package turntable.kernel.scan;
 
-import turntable.kernel.vector.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Scratch;
 
 /**
  * Reads some fields of a source. It may return rows outside its bounds and hints.

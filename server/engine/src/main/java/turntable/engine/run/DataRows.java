@@ -102,7 +102,8 @@ public final class DataRows implements AutoCloseable {
         }
         row = 0;
         if (batch != null && count == 0) {
-          out.reserve(Math.clamp((long) batch.size() * codecs.length * USUAL_VALUE_BYTES, 0, bytes));
+          out.reserve(
+              Math.clamp((long) batch.size() * codecs.length * USUAL_VALUE_BYTES, 0, bytes));
         }
       }
       if (batch == null || out.size() >= bytes) {

@@ -1,8 +1,8 @@
 package turntable.table.cache;
 
-import turntable.kernel.vector.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.parquet.page.Bytes;
@@ -81,7 +81,11 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
     if (entries(column) == 0) {
       long[] numbers = scratch.longs(count);
       unpack(column, first, count, numbers);
-      return vector(column, numbers, hasNulls(column) ? clearNulls(column, first, count, numbers) : null, count);
+      return vector(
+          column,
+          numbers,
+          hasNulls(column) ? clearNulls(column, first, count, numbers) : null,
+          count);
     }
     if (isWorthCoding(column, count)) {
       return Vector.Boxed.coded(

@@ -1,13 +1,12 @@
 package turntable.system.kernel;
 
-import java.util.Objects;
-import turntable.kernel.vector.Vectors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import turntable.kernel.DataSource;
@@ -17,6 +16,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
