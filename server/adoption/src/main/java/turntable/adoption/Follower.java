@@ -67,6 +67,9 @@ public final class Follower implements AutoCloseable {
     /** What the source showed when the table was last brought up to it. */
     volatile ForeignTable.@Nullable Origin reached;
 
+    /** When the last look began that ended without an error, by {@link System#nanoTime}. */
+    volatile @Nullable Long currentAt;
+
     volatile Deadline busyUntil = Deadline.after(Duration.ZERO);
     volatile @Nullable Deadline reportAt;
 
@@ -102,7 +105,13 @@ public final class Follower implements AutoCloseable {
         .of(tableIds)
         .forEach((id, snapshotId) -> {
           Watch watch = watches.get(id);
-          all.add(new Adoption.Status(id, snapshotId, watch == null ? null : watch.error));
+          Long currentAt = watch == null ? null : watch.currentAt;
+          all.add(
+              new Adoption.Status(
+                  id,
+                  snapshotId,
+                  watch == null ? null : watch.error,
+                  currentAt == null ? null : (System.nanoTime() - currentAt) / 1e9));
         });
     return new Adoption.Statuses(all);
   }
@@ -194,6 +203,9 @@ public final class Follower implements AutoCloseable {
       Adoption.Taken taken = adoption.taken();
       report(watch, taken == null ? follow(watch, source) : alarm(taken, source));
       watch.reportAt = null;
+      if (watch.error == null) {
+        watch.currentAt = start;
+      }
       // Only the look is repeated when nothing has changed.
       start += System.nanoTime() - looked;
     } catch (RuntimeException e) {

@@ -44,8 +44,12 @@ public record Adoption(
    */
   public record Taken(long snapshotId, long state, @Nullable String tag) {}
 
-  /** {@code snapshotId} is 0 if the source has none. */
-  public record Status(long tableId, long snapshotId, @Nullable String error) {}
+  /**
+   * {@code snapshotId} is 0 if the source has none. {@code lagSeconds} is the time since the table
+   * was last seen to have all of its source, if this controller has seen that.
+   */
+  public record Status(
+      long tableId, long snapshotId, @Nullable String error, @Nullable Double lagSeconds) {}
 
   public record Statuses(List<Status> all) {}
 

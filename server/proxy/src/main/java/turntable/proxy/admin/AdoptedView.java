@@ -20,7 +20,7 @@ import turntable.proxy.spi.SessionInfo;
 /** The rows of turntable.adopted. Only the controller knows how each source is doing. */
 final class AdoptedView {
   static final String COLUMNS =
-      "table_schema text, table_name text, state text, source text, snapshot_id int8, error text, database text";
+      "table_schema text, table_name text, state text, source text, snapshot_id int8, error text, database text, lag_seconds float8";
 
   /** A new controller has to read each table, and must not seem stuck meanwhile. */
   private static final int TABLES_PER_REQUEST = 500;
@@ -67,6 +67,7 @@ final class AdoptedView {
         adoption.source(),
         status.snapshotId() == 0 ? null : status.snapshotId(),
         status.error(),
-        name.database());
+        name.database(),
+        adoption.taken() != null ? null : status.lagSeconds());
   }
 }
