@@ -5,16 +5,27 @@ import java.util.List;
 
 /**
  * Picks tables by name, {@code schema.name} or {@code database.schema.name}. A star or a percent
- * sign stands for any text, and commas separate choices.
+ * sign stands for any text, and commas separate choices. A comma after a backslash is part of a
+ * name.
  */
 public final class TablePattern {
+  /** The cluster version from which every controller knows an escaped comma. */
+  public static final int ESCAPES_SINCE = 7;
+
+  public static final String ESCAPED_COMMA = "\\,";
+
   private final List<List<String>> choices;
 
   public TablePattern(String pattern) {
     choices =
-        Arrays.stream(pattern.split(",", -1))
-            .map(choice -> List.of(choice.strip().split("[*%]", -1)))
+        choicesOf(pattern).stream()
+            .map(choice -> List.of(choice.replace(ESCAPED_COMMA, ",").split("[*%]", -1)))
             .toList();
+  }
+
+  /** Each is a pattern itself. */
+  public static List<String> choicesOf(String pattern) {
+    return Arrays.stream(pattern.split("(?<!\\\\),", -1)).map(String::strip).toList();
   }
 
   public boolean matches(TableName table) {

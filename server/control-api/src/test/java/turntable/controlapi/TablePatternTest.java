@@ -32,4 +32,13 @@ class TablePatternTest {
     assertThat(new TablePattern(pattern).matches(new TableName("shop", "ledger", "pay_2")))
         .isEqualTo(matches);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"a,b|true", "b|false", "c|true", "a\\|false"})
+  void aCommaAfterABackslashIsPartOfTheName(String name, boolean matches) {
+    assertThat(new TablePattern("a\\,b, c").matches(new TableName("", "public", name)))
+        .isEqualTo(matches);
+  }
 }

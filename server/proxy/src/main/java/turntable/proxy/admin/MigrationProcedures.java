@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
@@ -16,6 +17,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Migration.State;
 import turntable.controlapi.RecordWriter;
+import turntable.controlapi.TableName;
 import turntable.controlapi.TablePattern;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -91,6 +93,12 @@ public final class MigrationProcedures {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the engine must be 'a' or 'b'");
     }
     Entries entries = session.entries();
+    if (pattern.contains(TablePattern.ESCAPED_COMMA)
+        && catalog.version() < TablePattern.ESCAPES_SINCE) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a name with a comma can be chosen only once the upgrade is finalized");
+    }
     requireMatch(pattern, session);
     Optional<Migration> last = Migration.newest(records(entries)).map(Migration.TYPE::read);
     if (last.isPresent() && last.get().state() == State.RUNNING) {
@@ -110,21 +118,37 @@ public final class MigrationProcedures {
   /** A mistyped pattern must not pass for a move, or a dry run, that went well. */
   static void requireMatch(String pattern, SessionInfo session) {
     List<String> choices =
-        Stream.of(pattern.split(","))
-            .map(String::strip)
-            .filter(choice -> !choice.isEmpty())
-            .toList();
+        TablePattern.choicesOf(pattern).stream().filter(choice -> !choice.isEmpty()).toList();
     for (String choice : choices.isEmpty() ? List.of(pattern) : choices) {
-      TablePattern wanted = new TablePattern(choice);
-      if (!choice.equals("*")
-          && session
-              .entries()
-              .ofKind(Entry.Kind.TABLE)
-              .flatMap(table -> EngineEvidence.nameOf(table.id(), session).stream())
-              .noneMatch(wanted::matches)) {
-        throw new SqlException(SqlState.UNDEFINED_TABLE, "no table matches \"" + choice + "\"");
+      if (!choice.equals("*") && tables(session).noneMatch(new TablePattern(choice)::matches)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE,
+            "no table matches \"" + choice + "\"" + nearMiss(choice, session));
       }
     }
+  }
+
+  private static Stream<TableName> tables(SessionInfo session) {
+    return session
+        .entries()
+        .ofKind(Entry.Kind.TABLE)
+        .flatMap(table -> EngineEvidence.nameOf(table.id(), session).stream());
+  }
+
+  /** Case counts, so that a move never takes a table that nobody named. */
+  private static String nearMiss(String choice, SessionInfo session) {
+    UnaryOperator<String> fold = text -> text.toLowerCase(Locale.ROOT);
+    TablePattern folded = new TablePattern(fold.apply(choice));
+    return tables(session)
+        .filter(table ->
+            folded.matches(
+                new TableName(
+                    fold.apply(table.database()),
+                    fold.apply(table.schema()),
+                    fold.apply(table.name()))))
+        .findFirst()
+        .map(table -> ", but " + table + " differs from it only in case")
+        .orElse("");
   }
 
   private EntryChange start(long id, Engine to, String pattern, long undoes, SessionInfo session) {
