@@ -184,8 +184,15 @@ public final class CachedPlan {
           case StatementText.Step step -> Statement.step(step, names.searchPath(), bound);
           case StatementText.CopyInto copy ->
               Statement.copyInto(copy.table(), copy.columns(), names.searchPath(), bound);
-          case StatementText.InsertInto insert ->
-              Statement.insertInto(insert.table(), insert.query(), names.searchPath(), bound);
+          case StatementText.InsertInto insert -> {
+            Item into = names.entries().byId(insert.table().id());
+            yield Statement.insertInto(
+                insert.table(),
+                into != null && into.isMaterialized(),
+                insert.query(),
+                names.searchPath(),
+                bound);
+          }
         };
     Relation target = statement.target();
     Item table = target == null ? null : names.entries().byId(target.id());

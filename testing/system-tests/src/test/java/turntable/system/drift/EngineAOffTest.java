@@ -172,6 +172,19 @@ class EngineAOffTest {
   }
 
   @Test
+  void aRefreshIsListedAsOne() throws SQLException {
+    sql.run(
+        "CREATE MATERIALIZED VIEW low AS SELECT v FROM t WHERE "
+            + BLOCKED.formatted("t")
+            + " WITH NO DATA");
+    sql.run("REFRESH MATERIALIZED VIEW low");
+    sql.await(
+        "SELECT name FROM turntable.needs_engine_a WHERE kind = 'statement'",
+        "REFRESH MATERIALIZED VIEW low",
+        "SELECT 1");
+  }
+
+  @Test
   void theTableOfLocksIsNotListedAndNoTableHidesBesideIt() throws SQLException {
     sql.run("SELECT pg_advisory_xact_lock(1)");
     assertThat(sql.run("SELECT table_name FROM turntable.evidence")).isEqualTo("t");

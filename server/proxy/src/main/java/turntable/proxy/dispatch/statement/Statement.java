@@ -123,12 +123,20 @@ public final class Statement {
         bound);
   }
 
-  /** For what Binder.bindInsertInto made of this table and the query with this text. */
+  /**
+   * For what Binder.bindInsertInto made of this table and the query with this text. A materialized
+   * view's is listed as the statement that users know.
+   */
   public static Statement insertInto(
-      Relation table, String query, List<String> searchPath, BoundStatement bound) {
+      Relation table,
+      boolean materialized,
+      String query,
+      List<String> searchPath,
+      BoundStatement bound) {
+    String name = Identifiers.quote(table.name());
     return new Statement(
         new StatementText.InsertInto(table, query),
-        "INSERT INTO " + Identifiers.quote(table.name()) + " " + query,
+        materialized ? "REFRESH MATERIALIZED VIEW " + name : "INSERT INTO " + name + " " + query,
         searchPath,
         bound);
   }
