@@ -14,6 +14,19 @@ module.exports = async (story) => {
       page,
       site,
       see: (text, within = "body") => page.locator(within).getByText(text).first().waitFor(),
+      inView: async (text) => {
+        const found = page.getByText(text).first();
+        await found.waitFor();
+        const uncovered = (element) => {
+          const { left, top } = element.getBoundingClientRect();
+          return element.contains(document.elementFromPoint(left + 5, top + 5));
+        };
+        // A refresh may replace the element while it is being measured.
+        for (let tries = 0; !(await found.evaluate(uncovered)); tries++) {
+          if (tries === 20) throw new Error(`${text} is out of view`);
+          await page.waitForTimeout(100);
+        }
+      },
       press: (name) => page.getByRole("button", { name, exact: true }).first().click(),
       picture: (name) => page.screenshot({ path: `target/console-${name}.png`, fullPage: true }),
       signIn: async (user = process.env.PGUSER, password = process.env.PGPASSWORD) => {

@@ -1,15 +1,17 @@
 const nodes = JSON.parse(process.argv[2]);
 const signal = (how, prefix) => nodes.filter((node) => node.name.startsWith(prefix)).forEach((node) => process.kill(node.pid, how));
 
-require("./browser")(async ({ page, see, picture, signIn }) => {
+require("./browser")(async ({ page, see, inView, picture, signIn }) => {
   const whileFrozen = async (prefix, check) => {
     signal("SIGSTOP", prefix);
     await check().finally(() => signal("SIGCONT", prefix));
   };
   await signIn();
   await see(/^0 of [1-9]\d* on engine B/);
+  await page.locator("#nodes").scrollIntoViewIfNeeded();
   await whileFrozen("proxy-1", async () => {
     await see("proxy-1 is down.");
+    await inView("proxy-1 is down.");
     await see(/^0 of [1-9]\d* on engine B/);
   });
   await whileFrozen("proxy", async () => {
@@ -22,7 +24,7 @@ require("./browser")(async ({ page, see, picture, signIn }) => {
     require("node:assert").ok(!(await page.evaluate(() => (clearInterval(window.watching), window.blamed))));
   });
   await see(/^0 of [1-9]\d* on engine B/);
-  await whileFrozen("controller", () => see("The controller does not answer."));
+  await whileFrozen("controller", () => inView("The controller does not answer."));
   await page.locator("#stale").waitFor({ state: "hidden" });
   await whileFrozen("catalog", () => see("The catalog does not answer"));
   signal("SIGKILL", "engine-a");

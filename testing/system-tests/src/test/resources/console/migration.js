@@ -1,7 +1,7 @@
 const assert = require("node:assert");
 const tables = Number(process.argv[2]);
 
-require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
+require("./browser")(async ({ page, site, see, inView, press, picture, signIn }) => {
   await signIn("admin", "wrong");
   await see("The user or the password is wrong.");
   await signIn("clerk", "clerk-password");
@@ -49,6 +49,7 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await press("Dismiss");
   await press("Start them on B");
   await see("Yes.", "#needs");
+  await inView("Yes. No table");
   await press("Undo");
   await see("it is on engine A", "#needs");
 
@@ -86,6 +87,13 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
 
   require("node:child_process").execSync(`psql -qc 'CREATE DATABASE second' -c '\\c second' -c 'CREATE TABLE "Orders" (id int)' -c 'ALTER TABLE "Orders" SET ENGINE a'`);
   await page.goto(site);
+  await page.getByLabel("Tables").fill("orders");
+  await press("Move");
+  await see('no table matches "orders", but second.public.Orders differs from it only in case');
+  psql('CREATE TABLE "a,b" (id int); CREATE TABLE b (id int); ALTER TABLE "a,b" SET ENGINE a; ALTER TABLE b SET ENGINE a');
+  await page.getByLabel("Tables").fill("a\\,b");
+  await press("Move");
+  await page.locator("#migrations tr", { hasText: "a\\,b" }).filter({ hasText: "done" }).getByText("1 of 1").waitFor();
   await page.getByLabel("Find a table").fill("orders ");
   await press("Find");
   await page.getByRole("link", { name: "History" }).click();

@@ -36,6 +36,16 @@ enum Action {
     return "/" + name().toLowerCase(Locale.ROOT);
   }
 
+  /** The id of the front page's section that shows its effect. */
+  String section() {
+    return this == DISMISS || this == DEFAULT_TO_B ? "needs" : "migrations";
+  }
+
+  /** Whether the migration had gone on to another state since the page was drawn. */
+  boolean cameTooLate(SQLException refusal) {
+    return (this == PAUSE || this == RESUME) && "55000".equals(refusal.getSQLState());
+  }
+
   Html form(SignIns.SignIn user, Html inputs) {
     return Html.of(
         "<form method=\"post\" action=\"%s\">%s%s<button>%s</button></form>",

@@ -22,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import turntable.control.console.SignIns.SignIn;
@@ -49,11 +50,18 @@ public final class Console implements AutoCloseable {
   }
 
   /**
-   * A page, or with the status 303 a way to another: the front page, unless a Location is set. A
-   * live one keeps itself fresh.
+   * A page, or the way to the one at {@code location}. A live one keeps itself fresh, and its
+   * alarms stay in view.
    */
-  private record Response(int status, Html content, boolean live) {
-    static final Response HOME = new Response(303, Html.NONE, false);
+  private record Response(
+      int status, Html alarms, Html content, boolean live, @Nullable String location) {
+    static Response page(int status, Html content) {
+      return new Response(status, Html.NONE, content, false, null);
+    }
+
+    static Response leadingTo(String location) {
+      return new Response(303, Html.NONE, Html.NONE, false, location);
+    }
 
     static Response problem(int status, String text) {
       return problem(status, text, Html.NONE);
@@ -62,8 +70,7 @@ public final class Console implements AutoCloseable {
     static Response problem(int status, String text, Html form) {
       Html content =
           Html.of("%s%s<p><a href=\"/\">Back to the front page</a></p>", Html.alarm(text), form);
-      return new Response(
-          status, Html.section("problem", "That did not work", true, content), false);
+      return page(status, Html.section("problem", "That did not work", true, content));
     }
   }
 
@@ -80,8 +87,8 @@ public final class Console implements AutoCloseable {
   private final SignIns signIns = new SignIns();
   private final Clicks<Response> clicks = new Clicks<>();
 
-  /** What each user has just dismissed. */
-  private final Cache<SignIn, String> dismissals =
+  /** What each user's last action did, where the page would not show it otherwise. */
+  private final Cache<SignIn, Overview.Outcome> outcomes =
       Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
   private final Login login;
@@ -131,19 +138,19 @@ public final class Console implements AutoCloseable {
     } catch (IllegalArgumentException _) {
       response = Response.problem(400, "The request is wrongly encoded.");
     }
-    if (response.status() == Response.HOME.status()
-        && !exchange.responseHeaders().contains("Location")) {
-      exchange.responseHeaders().set("Location", "/");
+    if (response.location() != null) {
+      exchange.responseHeaders().set("Location", response.location());
     }
     Html page =
         Html.of(
-            "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><meta name=\"viewport\" content=\"width=device-width\"><title>Turntable</title><link rel=\"stylesheet\" href=\"/console.css\">%s<header><h1><a href=\"/\">Turntable</a></h1>%s</header><p id=\"stale\" class=\"alarm\" role=\"alert\" hidden></p><main>%s</main></html>",
+            "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><meta name=\"viewport\" content=\"width=device-width\"><title>Turntable</title><link rel=\"stylesheet\" href=\"/console.css\">%s<header><h1><a href=\"/\">Turntable</a></h1>%s</header><main><div id=\"notices\"><p id=\"stale\" class=\"alarm\" role=\"alert\" hidden></p>%s</div><div id=\"sections\">%s</div></main></html>",
             response.live() ? Html.of("<script src=\"/console.js\" defer></script>") : Html.NONE,
             user.map(each ->
                     Html.of(
                         "<form method=\"post\" action=\"/sign-out\">%s%s <button>Sign out</button></form>",
                         each.tokenField(), each.user()))
                 .orElse(Html.NONE),
+            response.alarms(),
             response.content());
     send(exchange, response.status(), "text/html", page.markup());
   }
@@ -170,7 +177,7 @@ public final class Console implements AutoCloseable {
     }
     if (request.post() && request.path().equals("/sign-out")) {
       signIns.end(user.get(), Html.NONE);
-      return Response.HOME;
+      return Response.leadingTo("/");
     }
     turns.acquireUninterruptibly();
     try {
@@ -195,8 +202,7 @@ public final class Console implements AutoCloseable {
     headers.set(
         "Set-Cookie",
         cookie + "=" + signIns.add(user, password).id() + "; Path=/; HttpOnly; SameSite=Strict");
-    headers.set("Location", pageWanted(request));
-    return Response.HOME;
+    return Response.leadingTo(pageWanted(request));
   }
 
   private static boolean isAdministrator(Views views) throws SQLException {
@@ -218,7 +224,7 @@ public final class Console implements AutoCloseable {
   }
 
   private static Response signInForm(WebRequest request, int status, Html problem) {
-    return new Response(
+    return Response.page(
         status,
         Html.section(
             "sign-in",
@@ -226,8 +232,7 @@ public final class Console implements AutoCloseable {
             true,
             Html.of(
                 "%s<form method=\"post\" action=\"/sign-in\"><input type=\"hidden\" name=\"next\" value=\"%s\"><label>User <input name=\"user\" required autofocus></label><label>Password <input name=\"password\" type=\"password\" required></label><button>Sign in</button></form>",
-                problem, pageWanted(request))),
-        false);
+                problem, pageWanted(request))));
   }
 
   private Response answer(WebRequest request, SignIn user) {
@@ -246,54 +251,66 @@ public final class Console implements AutoCloseable {
         return endSignIn(request, user, notAdministrator(user.user()));
       }
       signIns.noteProved(user);
-      return front || onlyNodes
-          ? frontPage(
-              nodes,
-              Html.NONE,
-              front
-                  ? new Overview(views, user, dismissals.getIfPresent(user)).sections()
-                  : Html.NONE)
+      if (front) {
+        Overview.Parts parts = new Overview(views, user, outcomes.getIfPresent(user)).read();
+        return frontPage(nodes, parts.alarms(), parts.sections());
+      }
+      return onlyNodes
+          ? frontPage(nodes, Html.NONE, Html.NONE)
           : otherPage(request, views, user).orElse(Response.problem(404, "There is no such page."));
     } catch (SQLException e) {
       if (isRefusedLogin(e)) {
         return endSignIn(request, user, Html.alarm(explain(e)));
       }
       return front || onlyNodes
-          ? frontPage(nodes, Html.alarm(explain(e)), Html.NONE)
+          ? frontPage(nodes, Html.alarms("trouble", Stream.of(explain(e))), Html.NONE)
           : Response.problem(
               String.valueOf(e.getSQLState()).startsWith("08") ? 503 : 409,
               explain(e),
               request.path().equals(Action.MIGRATE.path())
-                  ? Overview.moveForm(user, request.field("tables"), request.field("engine"))
+                  ? Overview.moveForm(
+                      user, request.field("tables"), request.field("engine"), Html.NONE)
                   : Html.NONE);
     }
   }
 
-  private static Response frontPage(NodeHealth nodes, Html trouble, Html sections) {
+  private static Response frontPage(NodeHealth nodes, Html alarms, Html sections) {
     return new Response(
         200,
-        Html.of(
-            "<div id=\"alarms\" class=\"wide\">%s</div>%s%s%s",
-            nodes.alarms(),
-            trouble.equals(Html.NONE)
-                ? trouble
-                : Html.of("<div id=\"trouble\" class=\"wide\">%s</div>", trouble),
-            sections,
-            Html.section("nodes", "Nodes", true, nodes.table())),
-        true);
+        Html.of("<div id=\"alarms\">%s</div>%s", nodes.alarms(), alarms),
+        Html.of("%s%s", sections, Html.section("nodes", "Nodes", true, nodes.table())),
+        true,
+        null);
+  }
+
+  private Response act(Action action, Views views, SignIn user) throws SQLException {
+    WebRequest request = views.request();
+    Optional<Replacement> replacement =
+        action == Action.MIGRATE ? Replacement.unconfirmed(views) : Optional.empty();
+    if (replacement.isPresent()) {
+      return Response.page(409, replacement.get().question(user, request));
+    }
+    outcomes.invalidate(user);
+    try {
+      action.run(views, request.fields());
+    } catch (SQLException e) {
+      if (!action.cameTooLate(e)) {
+        throw e;
+      }
+      outcomes.put(user, new Overview.Outcome(action, "Nothing was changed: " + explain(e)));
+    }
+    if (action == Action.DISMISS) {
+      outcomes.put(
+          user, new Overview.Outcome(action, "You have dismissed " + request.field("what")));
+    }
+    return Response.leadingTo("/#" + action.section());
   }
 
   private Optional<Response> otherPage(WebRequest request, Views views, SignIn user)
       throws SQLException {
     if (request.post()) {
       Optional<Action> action = Action.at(request.path());
-      if (action.isPresent()) {
-        action.get().run(views, request.fields());
-      }
-      if (action.equals(Optional.of(Action.DISMISS))) {
-        dismissals.put(user, request.field("what"));
-      }
-      return action.map(_ -> Response.HOME);
+      return action.isPresent() ? Optional.of(act(action.get(), views, user)) : Optional.empty();
     }
     TablePages tables =
         new TablePages(database -> login.connect(user.user(), user.password(), database), request);
@@ -310,7 +327,7 @@ public final class Console implements AutoCloseable {
                   ? new DriftPage(views).of(Long.parseLong(report.group(1)))
                   : Optional.empty();
         };
-    return page.map(content -> new Response(200, content, false));
+    return page.map(content -> Response.page(200, content));
   }
 
   private static boolean isRefusedLogin(SQLException e) {

@@ -28,6 +28,12 @@ record Html(String markup) {
     return of("<p class=\"alarm\" role=\"alert\">%s</p>", text);
   }
 
+  /** A group that the page's script adds, replaces and removes by its id. */
+  static Html alarms(String id, Stream<String> texts) {
+    Html all = join(texts.map(Html::alarm));
+    return all.equals(NONE) ? NONE : of("<div id=\"%s\">%s</div>", id, all);
+  }
+
   /** The page's script replaces each section, by its id, when it changes. */
   static Html section(String id, String title, boolean wide, Html content) {
     return of(

@@ -6,57 +6,108 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The front page's sections that come from SQL. */
-record Overview(Views views, SignIns.SignIn user, @Nullable String dismissed) {
+record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
+  record Outcome(Action action, String text) {}
+
+  record Parts(Html alarms, Html sections) {}
+
+  /** A source that has frozen still counts as followed for a minute. */
+  private static final int ALARMING_LAG_SECONDS = 10;
+
   private interface Content {
     Html read() throws SQLException;
   }
 
   /** The one that asks most of other nodes comes last, so that a silent node costs only that. */
-  Html sections() {
-    return Html.join(
-        Stream.of(
-            stops(),
-            section("tables", "Tables", true, this::progress),
-            section("plot", "p99 as the proxies see it", true, () -> LatencyPlot.of(views)),
-            section("migrations", "Migrations", true, this::migrations),
-            section("traffic", "Traffic, last 5 seconds", false, this::traffic),
-            section("subscriptions", "Subscriptions", false, this::subscriptions),
-            section("drift", "Drift", false, this::drift),
-            section("slow", "Slower on engine B", true, this::slow),
-            dismissed == null
-                ? Html.NONE
-                : Html.of(
-                    "<p id=\"dismissed\" class=\"wide\" role=\"status\">You have dismissed %s</p>",
-                    dismissed),
+  Parts read() {
+    Html stops = stops();
+    Html sections =
+        Html.join(
+            Stream.of(
+                section("tables", "Tables", true, this::progress),
+                section("plot", "p99 as the proxies see it", true, () -> LatencyPlot.of(views)),
+                section("migrations", "Migrations", true, this::migrations),
+                section("traffic", "Traffic, last 5 seconds", false, this::traffic),
+                section("subscriptions", "Subscriptions", false, this::subscriptions),
+                section("drift", "Drift", false, this::drift),
+                section("slow", "Slower on engine B", true, this::slow)));
+    Parts adopted = adopted();
+    return new Parts(
+        Html.of("%s%s", stops, adopted.alarms()),
+        Html.of(
+            "%s%s%s",
+            sections,
+            adopted.sections(),
             section("needs", "Can engine A be turned off?", true, this::needs)));
   }
 
-  private static Html section(String id, String title, boolean wide, Content content) {
+  private Html section(String id, String title, boolean wide, Content content) {
+    Html told =
+        outcome == null || !outcome.action().section().equals(id)
+            ? Html.NONE
+            : Html.of(
+                "<p id=\"%s\" role=\"status\">%s</p>",
+                outcome.action() == Action.DISMISS ? "dismissed" : "outcome", outcome.text());
     try {
-      return Html.section(id, title, wide, content.read());
+      return Html.section(id, title, wide, Html.of("%s%s", told, content.read()));
     } catch (SQLException e) {
-      String why =
-          String.valueOf(e.getSQLState()).startsWith("08")
-              ? "no answer came in time. The page keeps trying."
-              : Console.explain(e);
-      return Html.section(id, title, wide, Html.alarm("This could not be read: " + why));
+      return Html.section(id, title, wide, Html.of("%s%s", told, unread(e)));
+    }
+  }
+
+  private static Html unread(SQLException e) {
+    String why =
+        String.valueOf(e.getSQLState()).startsWith("08")
+            ? "no answer came in time. The page keeps trying."
+            : Console.explain(e);
+    return Html.alarm("This could not be read: " + why);
+  }
+
+  /** A lake may have tens of thousands of tables, so one query serves the alarm and the list. */
+  private Parts adopted() {
+    String title = "Adopted tables";
+    try {
+      Views.Page page =
+          views.page(
+              "adopted",
+              "SELECT database, table_schema || '.' || table_name AS \"table\", state, round(lag_seconds::numeric, 1) AS \"lag, s\", source, error, count(error) OVER () AS _errors FROM turntable.adopted ORDER BY error IS NULL, 1, 2");
+      if (page.rows().isEmpty()) {
+        return new Parts(Html.NONE, Html.NONE);
+      }
+      long errors = (long) page.rows().getFirst().number("_errors");
+      String alarm =
+          errors
+              + (errors == 1 ? " adopted table has" : " adopted tables have")
+              + " an error. The list of adopted tables says why.";
+      return new Parts(
+          Html.alarms("lake", errors == 0 ? Stream.empty() : Stream.of(alarm)),
+          Html.section("adopted", title, true, Views.table(page, _ -> Html.NONE)));
+    } catch (SQLException e) {
+      return new Parts(Html.NONE, Html.section("adopted", title, true, unread(e)));
     }
   }
 
   private Html stops() {
     try {
-      List<Views.Row> stopped =
+      List<Views.Row> troubled =
           views.rows(
-              "SELECT 'Subscription ' || name || ' has stopped: ' || error AS why FROM turntable.subscriptions WHERE state = 'stopped'");
-      return stopped.isEmpty()
-          ? Html.NONE
-          : Html.of(
-              "<div id=\"stops\" class=\"wide\">%s</div>",
-              Html.join(stopped.stream().map(each -> Html.alarm(each.get("why")))));
+              "SELECT name, state, error FROM turntable.subscriptions WHERE state IN ('stopped', 'retrying') OR (state = 'following' AND lag_seconds > ?) ORDER BY 1",
+              ALARMING_LAG_SECONDS);
+      return Html.alarms("stops", troubled.stream().map(Overview::troubleOf));
     } catch (SQLException _) {
       // The subscriptions' own section says why.
       return Html.NONE;
     }
+  }
+
+  private static String troubleOf(Views.Row subscription) {
+    return "Subscription "
+        + subscription.get("name")
+        + switch (subscription.get("state")) {
+          case "stopped" -> " has stopped: " + subscription.get("error");
+          case "retrying" -> " is retrying: " + subscription.get("error");
+          default -> " is over " + ALARMING_LAG_SECONDS + " seconds behind its source.";
+        };
   }
 
   private Html progress() throws SQLException {
@@ -95,15 +146,15 @@ record Overview(Views views, SignIns.SignIn user, @Nullable String dismissed) {
             "SELECT id, "
                 + Views.time("started_at")
                 + " AS \"started, UTC\", requested_by AS \"by\", CASE WHEN undoes IS NULL THEN tables ELSE 'undo of ' || undoes END AS tables, upper(engine) AS \"to\", state, CASE WHEN state = 'running' AND total = 0 THEN 'counting' ELSE moved || ' of ' || total END AS \"in place\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note, id = max(id) OVER () AS _newest, undoable AS _undoable FROM turntable.migrations ORDER BY id DESC"),
-        moveForm(user, "", "b"));
+        moveForm(user, "", "b", Html.NONE));
   }
 
-  static Html moveForm(SignIns.SignIn user, String tables, String engine) {
+  static Html moveForm(SignIns.SignIn user, String tables, String engine, Html more) {
     return Action.MIGRATE.form(
         user,
         Html.of(
-            "<label>Tables <input name=\"tables\" value=\"%s\" required placeholder=\"* or schema.name_*\"></label><label>to engine <select name=\"engine\"><option value=\"b\">B<option value=\"a\"%s>A</select></label>",
-            tables, engine.equals("a") ? " selected" : ""));
+            "<label>Tables <input name=\"tables\" value=\"%s\" required placeholder=\"* or schema.name_*\"></label><label>to engine <select name=\"engine\"><option value=\"b\">B<option value=\"a\"%s>A</select></label>%s",
+            tables, engine.equals("a") ? " selected" : "", more));
   }
 
   private Html buttons(Views.Row migration) {

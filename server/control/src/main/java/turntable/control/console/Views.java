@@ -56,6 +56,13 @@ record Views(Connection connection, WebRequest request) {
   Html table(
       String id, String whenEmpty, Function<Row, Html> lastCell, String sql, Object... parameters)
       throws SQLException {
+    Page page = page(id, sql, parameters);
+    return page.rows().isEmpty() ? Html.quiet(whenEmpty) : table(page, lastCell);
+  }
+
+  record Page(List<Row> rows, Paging paging) {}
+
+  Page page(String id, String sql, Object... parameters) throws SQLException {
     Paging paging = new Paging(id, request);
     List<Row> rows =
         rows(
@@ -66,14 +73,15 @@ record Views(Connection connection, WebRequest request) {
                 + " OFFSET "
                 + paging.skipped(),
             parameters);
-    if (rows.isEmpty() && paging.skipped() > 0) {
-      // A page past the end must not pass for an empty list.
-      return new Views(connection, paging.at(1).request())
-          .table(id, whenEmpty, lastCell, sql, parameters);
-    }
-    if (rows.isEmpty()) {
-      return Html.quiet(whenEmpty);
-    }
+    // A page past the end must not pass for an empty list.
+    return rows.isEmpty() && paging.skipped() > 0
+        ? new Views(connection, paging.at(1).request()).page(id, sql, parameters)
+        : new Page(rows, paging);
+  }
+
+  /** The page must have a row. */
+  static Html table(Page page, Function<Row, Html> lastCell) {
+    List<Row> rows = page.rows();
     List<String> columns =
         rows.getFirst().cells().keySet().stream().filter(name -> !name.startsWith("_")).toList();
     return Html.of(
@@ -86,7 +94,7 @@ record Views(Connection connection, WebRequest request) {
                         "<tr>%s<td>%s</td></tr>",
                         Html.join(columns.stream().map(name -> cell(row.get(name)))),
                         lastCell.apply(row)))),
-        paging.links((long) rows.getFirst().number("_all")));
+        page.paging().links((long) rows.getFirst().number("_all")));
   }
 
   /** Only a long text may be broken inside a word. */

@@ -3,7 +3,6 @@ const PAUSE_MS = 2000;
 const STALE_MS = 6000;
 const GIVE_UP_MS = 15000;
 
-const main = document.querySelector("main");
 const stale = document.getElementById("stale");
 const freshAt = { "/": new Date(), "/nodes": new Date() };
 
@@ -30,14 +29,16 @@ function replace(old, section) {
   typed(section).forEach((field) => (field.value = values.get(field.name) ?? field.value));
 }
 
-function update(sections, whole) {
+function update(fresh, whole) {
+  const part = document.getElementById(fresh.id);
+  const sections = [...fresh.children];
   const ids = new Set(sections.map((section) => section.id));
-  [...main.children].filter((old) => whole && !ids.has(old.id)).forEach((old) => old.remove());
+  [...part.children].filter((old) => whole && !ids.has(old.id)).forEach((old) => old.remove());
   sections.forEach((section, place) => {
     const old = document.getElementById(section.id);
     if (!old) {
-      main.insertBefore(section, main.children[place] ?? null);
-    } else if (whole && (old.id === "alarms" || old.id === "nodes")) {
+      part.insertBefore(section, part.children[place] ?? null);
+    } else if (old === stale || (whole && (old.id === "alarms" || old.id === "nodes"))) {
       // These have a refresh of their own, which is newer.
     } else if (inUse(old)) {
       old.classList.add("held");
@@ -52,7 +53,7 @@ async function refresh(path) {
     const response = await fetch(path + location.search, { signal: AbortSignal.timeout(GIVE_UP_MS) });
     if (response.status === 401) return location.reload();
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
-    update([...page.querySelector("main").children], path === "/");
+    [...page.querySelector("main").children].forEach((part) => update(part, path === "/"));
     freshAt[path] = new Date();
   } catch {
     // The notice below appears by itself.

@@ -15,7 +15,7 @@ import turntable.system.ProcessCluster;
 import turntable.system.Server;
 
 /** Uses the console in headless Chromium. Pictures of its pages are left in target/. */
-class ConsoleTest {
+public class ConsoleTest {
   private static final int TABLES = Integer.getInteger("console.tables", 60);
 
   @TempDir private Path directory;
@@ -67,7 +67,7 @@ class ConsoleTest {
           "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 user=postgres port=%s' PUBLICATION p WITH (copy_data = false)"
               .formatted(source.environment().get("PGPORT")));
       there.run("INSERT INTO t VALUES (1)");
-      browse(cluster, "subscription", "");
+      browse(cluster, "subscription", source.environment().get("PGPORT"));
     }
   }
 
@@ -87,7 +87,7 @@ class ConsoleTest {
     }
   }
 
-  static void browse(Server cluster, String story, String facts) {
+  public static void browse(Server cluster, String story, String facts) {
     assertThat(
             cluster
                 .client(

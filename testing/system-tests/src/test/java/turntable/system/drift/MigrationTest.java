@@ -254,7 +254,7 @@ class MigrationTest {
     startAndHoldAfterTheFirstWaves();
     sql.run("CALL turntable.pause_migration()");
     warming.release(1_000);
-    sql.run("CALL turntable.migrate('b', 'other_7')");
+    ConsoleTest.browse(cluster, "replace", "");
     sql.await(STATE, "done", "SELECT 1");
     assertThat(sql.run("SELECT tables, state FROM turntable.migrations WHERE id = 1"))
         .isEqualTo("*|replaced");

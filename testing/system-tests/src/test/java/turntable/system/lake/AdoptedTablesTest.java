@@ -26,6 +26,7 @@ import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 import turntable.system.TextRows;
 import turntable.system.ToleratesPauses;
+import turntable.system.drift.ConsoleTest;
 
 /** The command {@code adopt} and its tables, with DuckDB over PyIceberg's rows as the oracle. */
 @ToleratesPauses
@@ -337,6 +338,19 @@ final class AdoptedTablesTest {
         .contains("Refused", "another table");
     assertThat(query("SELECT count(*) FROM from_file")).isEqualTo("20");
     takeOver("from_file").checked();
+  }
+
+  @Test
+  void theConsoleShowsHowEachSourceIsDoing() throws SQLException {
+    run("CREATE DATABASE watched");
+    lake.run("[create('watched.' + name, batch(0)) for name in ['followed', 'taken']]");
+    lake.adopt(cluster, "watched.*", "--database", "watched").checked();
+    takeOver("watched.watched.taken").checked();
+    String first = lake.run("create('disk.passed', batch(0), within=local)");
+    cluster.turntable("adopt", "--location", first, "--as", "passed").checked();
+    Polling.until(() -> adopted("lag_seconds < 5", "public.passed").equals("t"));
+    lake.run("table('disk.passed', local).append(batch(1))");
+    ConsoleTest.browse(cluster, "adopted", SeaweedFs.KEY.secret());
   }
 
   @Test
