@@ -286,7 +286,18 @@ public final class EagerThreads {
   public static void countAsWork(long nanos) {
     if (OWN.isBound()) {
       OWN.get().worked.addAndGet(nanos);
+      OWN.get().servedAt = System.nanoTime();
     }
+  }
+
+  /** Tells, on any thread, how long ago another last did the calling one's work. */
+  public static LongSupplier unservedWatch() {
+    if (!OWN.isBound()) {
+      return () -> Long.MAX_VALUE;
+    }
+    Scheduler own = OWN.get();
+    own.servedAt = System.nanoTime();
+    return () -> System.nanoTime() - own.servedAt;
   }
 
   /** How long this thread has waited for its turns since {@link #restartQueueClock}. */
@@ -370,6 +381,7 @@ public final class EagerThreads {
     private long slices;
     private volatile boolean queued;
     private volatile boolean running;
+    private volatile long servedAt;
 
     /** Without the present turn. */
     private final AtomicLong worked = new AtomicLong();

@@ -84,6 +84,7 @@ public final class Job {
   private final AtomicLong computed = new AtomicLong();
 
   private volatile LongSupplier workOfThread = () -> 0;
+  private volatile LongSupplier unserved = () -> Long.MAX_VALUE;
   private volatile boolean owesTrail;
   private volatile boolean partlyUntimed;
   private volatile boolean overdue;
@@ -290,14 +291,15 @@ public final class Job {
 
   /**
    * Work, and any wait for a lock or a client, checks for a cancel all the time. A thread that is
-   * parked and does not is waiting on another node, and one that is queued waits for this one.
+   * parked and does not is waiting on another node, and one that is queued waits for this one. One
+   * whose requests to storage keep being answered is getting on.
    */
   private long stalledNanos() {
     if (memory.isStuck()) {
       return EngineProtocol.Progress.FOR_GOOD;
     }
     Thread running = thread;
-    long quiet = System.nanoTime() - sliceStart;
+    long quiet = Math.min(System.nanoTime() - sliceStart, unserved.getAsLong());
     boolean computes =
         running != null
             && running.getState() == Thread.State.RUNNABLE
@@ -310,6 +312,7 @@ public final class Job {
     thread = Thread.currentThread();
     queuedForThread = EagerThreads.queueWatch();
     workOfThread = EagerThreads.workWatch();
+    unserved = EagerThreads.unservedWatch();
     sliceStart = System.nanoTime() - (reads ? TIME_SLICE_NANOS - FIRST_SLICE_NANOS : 0);
   }
 
