@@ -286,7 +286,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
       // For nodes that reach this one, and no member of the catalog's majority.
       relay = new Relay(link, heartbeats);
     }
-    heartbeats.join(self, open);
+    heartbeats.join(self, () -> withHolds(open.get()));
   }
 
   /** Tells the leader how long these queues are, so that it does not take load for a limp. */

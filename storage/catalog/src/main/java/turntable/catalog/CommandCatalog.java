@@ -1,13 +1,16 @@
 package turntable.catalog;
 
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.Function;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Hold;
 import turntable.catalog.api.Horizons;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
@@ -20,6 +23,8 @@ import turntable.net.Deadline;
 
 /** The catalog's writes, as commands for its state machine. Every command is safe to send twice. */
 abstract class CommandCatalog implements Catalog {
+  private final Queue<Long> held = new PriorityBlockingQueue<>();
+
   abstract CompletableFuture<Result> submit(Command command, Deadline deadline);
 
   @Override
@@ -91,7 +96,19 @@ abstract class CommandCatalog implements Catalog {
         .thenApply(result -> ((Result.OfSequence) result).reply());
   }
 
-  CompletableFuture<Horizons> advanceTo(Horizons wanted, Deadline deadline) {
+  @Override
+  public Hold holdHorizons(long position) {
+    held.add(position);
+    return () -> held.remove(position);
+  }
+
+  Horizons withHolds(Horizons open) {
+    Long oldest = held.peek();
+    return oldest == null ? open : open.atMost(Horizons.allAt(oldest));
+  }
+
+  CompletableFuture<Horizons> advanceTo(Horizons allowed, Deadline deadline) {
+    Horizons wanted = withHolds(allowed);
     return version() < Horizons.SINCE_VERSION
         ? valueOf(new Command.AdvanceHorizon(wanted.least()), deadline).thenApply(Horizons::allAt)
         : submit(new Command.AdvanceHorizons(wanted), deadline)

@@ -129,6 +129,12 @@ public interface Catalog {
     return advanceHorizons(position, deadline).thenApply(Horizons::least);
   }
 
+  /**
+   * For upkeep that names its files by this position. It takes effect with the node's next
+   * heartbeat, and only saves work: a swap is refused if the horizon has passed all the same.
+   */
+  Hold holdHorizons(long position);
+
   /** Asks each member, so it works without a leader. In one process there are none. */
   default CompletableFuture<CatalogStatus> status(Deadline deadline) {
     return CompletableFuture.completedFuture(

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Hold;
 import turntable.catalog.api.TableLog;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
@@ -173,7 +174,7 @@ public final class IndexUpkeep implements AutoCloseable {
       Run run = runs.getLast();
       long after = done.get() + builder.steps(run);
       Queue<RuntimeException> unbuilt = new ConcurrentLinkedQueue<>();
-      try {
+      try (Hold _ = history.catalog().holdHorizons(log.orElseThrow().position())) {
         Run indexed = builder.complete(run, List.of(), steps -> advance(run, steps), unbuilt::add);
         if (!indexed.equals(run)) {
           upkeep.replace(log.orElseThrow(), List.of(run), List.of(indexed));

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
+import turntable.catalog.api.Hold;
 import turntable.catalog.api.TableLog;
 import turntable.net.Transport;
 import turntable.sql.schema.StoredObject;
@@ -31,6 +34,8 @@ import turntable.table.write.RunMerger;
  * is quick; a compaction touches only large runs, so flushes go on while it works.
  */
 public record Upkeep(TableHistory history, FileStore store) {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+
   /** A flush merges runs up to this size, which takes some tens of milliseconds. */
   private static final int SMALL_RUN_ROWS = 1 << 17;
 
@@ -177,7 +182,9 @@ public record Upkeep(TableHistory history, FileStore store) {
     if (inputs.isEmpty()) {
       return false;
     }
-    return replace(start, inputs, merger(start).merge(inputs, inputs.size() == large.size()));
+    try (Hold _ = history.catalog().holdHorizons(start.position())) {
+      return replace(start, inputs, merger(start).merge(inputs, inputs.size() == large.size()));
+    }
   }
 
   /**
@@ -190,6 +197,10 @@ public record Upkeep(TableHistory history, FileStore store) {
       Checkpoint current = Checkpoint.of(log);
       int index = Collections.indexOfSubList(files(current.runs()), files(inputs));
       if (index < 0) {
+        return false;
+      }
+      if (log.horizon() > start.position()) {
+        LOG.warn("Clean-up has overtaken the upkeep of table {}, which must start again", tableId);
         return false;
       }
       List<Run> runs = new ArrayList<>(current.runs());
