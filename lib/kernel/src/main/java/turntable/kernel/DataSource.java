@@ -8,6 +8,11 @@ import turntable.kernel.vector.BatchStream;
 public interface DataSource {
   long estimatedRows();
 
+  /** A guess at how many distinct values a field has. It may read a few pages. */
+  default double distinctValues(int field) {
+    return (double) estimatedRows();
+  }
+
   /**
    * Reads the given fields, in the order of the source's key. The streams cover consecutive key
    * ranges and may run side by side. A source may return rows outside the restrictions, but never

@@ -1,6 +1,7 @@
 package turntable.table;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
 import turntable.kernel.OrderedRows;
@@ -23,6 +24,17 @@ public interface Snapshot extends DataSource {
 
   /** The live row with this key. */
   @Nullable Row find(List<Object> key);
+
+  /**
+   * Whether {@link #find} may have to fetch a page that neighbouring calls are unlikely to share.
+   */
+  boolean isDearToFind(List<Object> key);
+
+  /**
+   * Runs work that will {@link #find} these primary keys one by one, on this thread, in this or
+   * another snapshot of the table. They are then looked up together.
+   */
+  <T extends @Nullable Object> T withKeysAtHand(List<List<Object>> keys, Supplier<T> work);
 
   /** The live row with these values in one of the definition's unique keys. */
   @Nullable Row findUnique(Definition.Key constraint, List<Object> values);

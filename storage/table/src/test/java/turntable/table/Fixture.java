@@ -21,6 +21,7 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.catalog.api.TableLog;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
@@ -29,8 +30,11 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
+import turntable.table.cache.FileStore;
 import turntable.table.cache.ForeignStores;
+import turntable.table.cache.SharedCache;
 import turntable.table.format.Checkpoint;
+import turntable.table.upkeep.Upkeep;
 
 /** One table in an in-process catalog and store. */
 final class Fixture implements AutoCloseable {
@@ -39,7 +43,9 @@ final class Fixture implements AutoCloseable {
 
   final LocalCatalog catalog = new LocalCatalog();
   final AtomicLong gets = new AtomicLong();
+  final AtomicLong bytesGot = new AtomicLong();
   final AtomicLong bytesPut = new AtomicLong();
+  volatile Runnable afterPut = () -> {};
 
   /** What a request seems to take. By the real clock, a pause would change how nodes read. */
   volatile Duration requestTime = Duration.ZERO;
@@ -50,6 +56,7 @@ final class Fixture implements AutoCloseable {
         @Override
         public byte[] get(String name, int[] offsets, int[] lengths) {
           gets.incrementAndGet();
+          bytesGot.addAndGet(Arrays.stream(lengths).sum());
           storeNanos.addAndGet(requestTime.toNanos());
           return super.get(name, offsets, lengths);
         }
@@ -58,6 +65,7 @@ final class Fixture implements AutoCloseable {
         public void put(String name, byte[] contents) {
           bytesPut.addAndGet(contents.length);
           super.put(name, contents);
+          afterPut.run();
         }
       };
   Definition.Table definition;
@@ -202,7 +210,16 @@ final class Fixture implements AutoCloseable {
   }
 
   Checkpoint checkpoint() {
-    return Checkpoint.of(catalog.tableLog(TABLE, 0, 0, soon()).join().orElseThrow());
+    return Checkpoint.of(log());
+  }
+
+  TableLog log() {
+    return catalog.tableLog(TABLE, 0, 0, soon()).join().orElseThrow();
+  }
+
+  Upkeep upkeep() {
+    FileStore store = new FileStore(blobs, new SharedCache(64 << 20));
+    return new Upkeep(new TableHistory(catalog, store), store);
   }
 
   List<String> files() {

@@ -113,7 +113,7 @@ public final class FileStore {
   }
 
   /** A statement that needs files is not waiting while a sound store serves them. */
-  private static void countAsWork(long since) {
+  public static void countAsWork(long since) {
     EagerThreads.countAsWork(
         Math.min(System.nanoTime() - since, TimeLimits.SOUND_STORAGE.toNanos()));
   }

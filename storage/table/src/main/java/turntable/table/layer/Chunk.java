@@ -6,9 +6,20 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
+import turntable.table.read.KeyRange;
 
-/** Rows in key order, laid out by a projection. {@code deletes} is null when none is a delete. */
-public record Chunk(Batch rows, boolean @Nullable [] deletes) {
+/**
+ * Rows in key order, laid out by a projection.
+ *
+ * @param deletes null when none is a delete
+ * @param keysAfter set only if the key columns that are not output have been left empty, which a
+ *     scan must ask for. It then has the keys that follow these rows.
+ */
+public record Chunk(Batch rows, boolean @Nullable [] deletes, @Nullable KeyRange keysAfter) {
+  public Chunk(Batch rows, boolean @Nullable [] deletes) {
+    this(rows, deletes, null);
+  }
+
   public int size() {
     return rows.size();
   }

@@ -87,9 +87,14 @@ public record MemoryLayer(
     if (ranges == null) {
       return null;
     }
-    List<byte[]> next = new ArrayList<>(1);
-    tree.collect(ranges.hull(), 1, next);
-    return next.isEmpty() ? null : ranges.from(layout.key(next.getFirst()), true);
+    Object[] next = firstKeyIn(ranges.hull());
+    return next == null ? null : ranges.from(next, true);
+  }
+
+  public Object @Nullable [] firstKeyIn(KeyRange range) {
+    List<byte[]> first = new ArrayList<>(1);
+    tree.collect(range, 1, first);
+    return first.isEmpty() ? null : layout.key(first.getFirst());
   }
 
   public Chunk decode(List<byte[]> rows, Projection projection) {

@@ -2,6 +2,7 @@ package turntable.table.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.table.cache.FileStore;
@@ -21,7 +22,9 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
   /** The newest row with this key, which may be a delete. */
   @Nullable Chunk find(List<? extends Layer> layers, Object[] key) {
     KeyRange point = new KeyRange(projection.order(), key, true, key, true);
-    openAhead(layers, point);
+    if (!ProbedKeys.areAtHand()) {
+      openAhead(layers, point);
+    }
     for (int i = 0; i < layers.size(); i++) {
       Chunk row =
           switch (requireKey(layers.get(i), projection.schema())) {
@@ -40,6 +43,10 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
   }
 
   private @Nullable Chunk find(Run run, KeyRange point, boolean likely) {
+    Optional<Chunk> known = ProbedKeys.find(run, projection, point.low());
+    if (known != null) {
+      return known.orElse(null);
+    }
     Segment file =
         !point.overlaps(run.root())
             ? null
@@ -63,34 +70,45 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
     return merge(layers, KeyRanges.of(range), Pruner.none(projection.schema()));
   }
 
-  /**
-   * Only the oldest layer is pruned: skipping a newer row would bring back the one that it hides.
-   */
+  /** As above, but rows that the pruner rules out may be missing, or come as deletes. */
   Cursor merge(List<? extends Layer> layers, KeyRanges ranges, Pruner pruner) {
+    return merge(layers, ranges, pruner, true);
+  }
+
+  /** Unless the caller {@code needsKeys}, see {@link Chunk#keysAfter}. */
+  Cursor merge(List<? extends Layer> layers, KeyRanges ranges, Pruner pruner, boolean needsKeys) {
     List<Cursor> cursors = new ArrayList<>(layers.size());
     for (int i = 0; i < layers.size(); i++) {
       switch (requireKey(layers.get(i), projection.schema())) {
         case MemoryLayer memory -> cursors.add(memory.scan(ranges, projection));
         case Run run -> {
           if (ranges.hull().overlaps(run.root())) {
-            Pruner allowed = i == layers.size() - 1 ? pruner : Pruner.none(projection.schema());
+            List<? extends Layer> fromHere = layers.subList(i, layers.size());
             cursors.add(
                 run.isForeign()
-                    ? new ForeignCursor(store, run, projection, ranges, allowed)
-                    : new RunCursor(store, run, projection, ranges, allowed, keep));
+                    ? new ForeignCursor(store, run, projection, ranges, pruner)
+                    : new RunCursor(store, fromHere, projection, ranges, pruner, keep));
           }
         }
       }
     }
-    if (cursors.size() < 2) {
-      return cursors.isEmpty() ? Cursor.EMPTY : cursors.getFirst();
+    if (cursors.isEmpty()) {
+      return Cursor.EMPTY;
     }
     // The oldest layer has most of the rows, so they go through only one merge.
-    return new Overlay(
-        cursors.removeLast(),
-        overlay(cursors, Overlay.Tie.NEWER_WINS),
-        projection.order(),
-        Overlay.Tie.NEWER_WINS);
+    Cursor oldest = cursors.removeLast();
+    Overlay all =
+        cursors.isEmpty()
+            ? null
+            : new Overlay(
+                oldest,
+                overlay(cursors, Overlay.Tie.NEWER_WINS),
+                projection.order(),
+                Overlay.Tie.NEWER_WINS);
+    if (!needsKeys && oldest instanceof RunCursor run) {
+      run.leaveOutKeysWhere(all == null ? _ -> true : all::isClearUpTo);
+    }
+    return all == null ? oldest : all;
   }
 
   /** Merges one or more cursors, newest first, as a balanced tree. */

@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.BatchStream;
+import turntable.sql.SqlException;
+import turntable.sql.memory.Effort;
 import turntable.sql.schema.Definition;
 import turntable.table.Change;
 import turntable.table.Row;
@@ -32,6 +35,9 @@ import turntable.table.layer.Run;
  * files.
  */
 public final class LayeredSnapshot implements Snapshot {
+
+  /** A run up to this size is soon all in the cache. */
+  private static final long SMALL_RUN_ROWS = 1 << 17;
 
   private final FileStore store;
   private final Base base;
@@ -131,10 +137,44 @@ public final class LayeredSnapshot implements Snapshot {
   }
 
   @Override
+  public double distinctValues(int field) {
+    try {
+      return ValueSample.distinctValues(this, field);
+    } catch (SqlException unread) {
+      // The query may not need the file.
+      Effort.rethrowIfStopped(unread);
+      return (double) estimatedRows();
+    }
+  }
+
+  @Override
   public @Nullable Row find(List<Object> key) {
     LayerReader reader = new LayerReader(store, Projection.all(schema), true);
     Chunk row = base.read(contents -> reader.find(staged.over(contents), key.toArray()));
     return row == null || row.isDelete(0) ? null : reader.projection().row(row, 0);
+  }
+
+  @Override
+  public boolean isDearToFind(List<Object> key) {
+    Object[] values = key.toArray();
+    KeyRange point = new KeyRange(schema.order(), values, true, values, true);
+    for (Layer layer : staged.over(base.contents())) {
+      if (layer.rows() > SMALL_RUN_ROWS
+          && LayerReader.requireKey(layer, schema) instanceof Run run
+          && point.overlaps(run.root())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public <T extends @Nullable Object> T withKeysAtHand(List<List<Object>> keys, Supplier<T> work) {
+    if (keys.stream().noneMatch(this::isDearToFind)) {
+      return work.get();
+    }
+    List<Object[]> values = keys.stream().map(List::toArray).toList();
+    return new ProbedKeys(store, Projection.all(schema), tableId(), values).during(work);
   }
 
   @Override

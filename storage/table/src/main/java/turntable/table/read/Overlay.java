@@ -63,6 +63,12 @@ public final class Overlay implements Cursor {
     this.tie = tie;
   }
 
+  /** Whether the newer rows that are still to come all lie past this key. */
+  boolean isClearUpTo(Object[] key) {
+    Chunk over = newer.current();
+    return over == null || order.compare(order.key(over, newer.row), key) > 0;
+  }
+
   @Override
   public @Nullable Chunk next() {
     while (true) {
@@ -71,7 +77,9 @@ public final class Overlay implements Cursor {
       if (under == null) {
         return over == null ? null : newer.takeRest();
       }
-      if (over == null || order.compare(under, under.size() - 1, over, newer.row) < 0) {
+      if (over == null
+          || under.keysAfter() != null
+          || order.compare(under, under.size() - 1, over, newer.row) < 0) {
         return older.takeRest();
       }
       if (order.compare(over, over.size() - 1, under, older.row) < 0) {

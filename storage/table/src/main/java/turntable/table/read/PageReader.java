@@ -3,7 +3,9 @@ package turntable.table.read;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,7 +37,19 @@ public final class PageReader {
    */
   private record Fetched(byte[] bytes, int[] starts, int first, int end) {}
 
+  /** Which of the projection's columns a read needs. */
+  enum Need {
+    ALL,
+    /** The rows only hide older ones, so they come as deletes. */
+    KEY,
+    /** Nothing is merged with the rows, which must have no delete among them. */
+    OUTPUT
+  }
+
+  private static final Vector UNREAD = new Vector.Boxed(new Object[0], 0);
+
   private final DataFile file;
+  private final Projection projection;
   private final FileIndex index;
   private final Schema.Field[] fields;
   private final KeyOrder order;
@@ -50,6 +64,7 @@ public final class PageReader {
   public PageReader(DataFile file, Projection projection, boolean keep) {
     this.file = file;
     this.keep = keep;
+    this.projection = projection;
     index = file.index();
     fields = projection.columns();
     order = projection.order();
@@ -79,12 +94,32 @@ public final class PageReader {
    */
   @Nullable Chunk find(Object[] key, boolean likely) {
     int page = file.pageOf(key, order);
-    PackedPage keys = load(cached(page), likely ? columns.length : order.width(), page, page + 1);
-    int row = KeyOrder.countWhile(0, keys.rows(), i -> compare(keys, i, key) < 0);
-    if (row == keys.rows() || compare(keys, row, key) != 0) {
-      return null;
+    PackedPage known = cached(page);
+    Need first = likely && !isComplete(known, Need.KEY) ? Need.ALL : Need.KEY;
+    PackedPage keys = load(known, first, page, page + 1);
+    int row = rowOf(keys, key);
+    return row < 0 ? null : chunk(load(keys, Need.ALL, page, page + 1), Need.ALL, row, null, 1);
+  }
+
+  /** The row with each of these keys, all of which would be in this page. */
+  List<Optional<Chunk>> findAll(int page, List<Object[]> keys, int aheadTo) {
+    PackedPage packed = load(cached(page), Need.KEY, page, aheadTo);
+    List<Optional<Chunk>> rows = new ArrayList<>(keys.size());
+    for (Object[] key : keys) {
+      int row = rowOf(packed, key);
+      packed = row < 0 ? packed : load(packed, Need.ALL, page, aheadTo);
+      rows.add(row < 0 ? Optional.empty() : Optional.of(chunk(packed, Need.ALL, row, null, 1)));
     }
-    return chunk(likely ? keys : load(keys, columns.length, page, page + 1), row, null, 1);
+    return rows;
+  }
+
+  private int rowOf(PackedPage page, Object[] key) {
+    int row = KeyOrder.countWhile(0, page.rows(), i -> compare(page, i, key) < 0);
+    return row < page.rows() && compare(page, row, key) == 0 ? row : -1;
+  }
+
+  boolean hasDeletes() {
+    return columns[fields.length] >= 0;
   }
 
   /**
@@ -92,9 +127,13 @@ public final class PageReader {
    * aheadTo}.
    */
   public @Nullable Chunk read(int page, @Nullable KeyRanges ranges, int aheadTo) {
-    PackedPage packed = load(cached(page), columns.length, page, aheadTo);
+    return read(page, Need.ALL, ranges, aheadTo);
+  }
+
+  @Nullable Chunk read(int page, Need need, @Nullable KeyRanges ranges, int aheadTo) {
+    PackedPage packed = load(cached(page), need, page, aheadTo);
     if (ranges == null) {
-      return chunk(packed, 0, null, packed.rows());
+      return chunk(packed, need, 0, null, packed.rows());
     }
     IntArrayList picks = new IntArrayList();
     int end = 0;
@@ -107,18 +146,22 @@ public final class PageReader {
           KeyOrder.countWhileNear(
               start, packed.rows(), row -> !range.isAbove(compare(packed, row, range.high())));
       if (picks.isEmpty() && end > start && (left.isOneRange() || end == packed.rows())) {
-        return chunk(packed, start, null, end - start);
+        return chunk(packed, need, start, null, end - start);
       }
       for (int row = start; row < end; row++) {
         picks.add(row);
       }
     }
-    return picks.isEmpty() ? null : chunk(packed, 0, picks.elements(), picks.size());
+    return picks.isEmpty() ? null : chunk(packed, need, 0, picks.elements(), picks.size());
   }
 
   /** Brings a page into the cache, and returns its size there. */
   public int preload(int page, int aheadTo) {
-    return load(PackedPage.of(index, page, file.page(page).glance()), columns.length, page, aheadTo)
+    return preload(page, Need.ALL, aheadTo);
+  }
+
+  int preload(int page, Need need, int aheadTo) {
+    return load(PackedPage.of(index, page, file.page(page).glance()), need, page, aheadTo)
         .bytes()
         .length;
   }
@@ -135,13 +178,22 @@ public final class PageReader {
   }
 
   /** The listed rows, or without a list those from {@code first} on. */
-  private Chunk chunk(PackedPage page, int first, int @Nullable [] picks, int count) {
+  private Chunk chunk(PackedPage page, Need need, int first, int @Nullable [] picks, int count) {
     Vector[] vectors = new Vector[fields.length];
     for (int i = 0; i < vectors.length; i++) {
-      vectors[i] =
-          columns[i] < 0
-              ? Vectors.constant(fields[i].type(), fields[i].missingValue(), count)
-              : vector(page, columns[i], first, picks, count);
+      if (needs(need, i)) {
+        vectors[i] =
+            columns[i] < 0
+                ? Vectors.constant(fields[i].type(), fields[i].missingValue(), count)
+                : vector(page, columns[i], first, picks, count);
+      } else {
+        vectors[i] = need == Need.KEY ? Vectors.constant(fields[i].type(), null, count) : UNREAD;
+      }
+    }
+    if (need == Need.KEY) {
+      boolean[] all = new boolean[count];
+      Arrays.fill(all, true);
+      return new Chunk(new Batch(vectors, count), all);
     }
     int deleted = columns[fields.length];
     return new Chunk(
@@ -161,22 +213,29 @@ public final class PageReader {
     return PackedPage.of(index, page, keep ? place.use() : place.glance());
   }
 
-  private boolean lacks(PackedPage packed, int i) {
-    return columns[i] >= 0 && !packed.has(columns[i]);
+  private boolean needs(Need need, int i) {
+    return switch (need) {
+      case ALL -> true;
+      case KEY -> i < order.width();
+      case OUTPUT -> i >= order.width() || projection.isOutput(i);
+    };
   }
 
-  private boolean isComplete(PackedPage packed, int count) {
-    for (int i = 0; i < count; i++) {
-      if (lacks(packed, i)) {
+  private boolean lacks(PackedPage packed, Need need, int i) {
+    return columns[i] >= 0 && !packed.has(columns[i]) && needs(need, i);
+  }
+
+  private boolean isComplete(PackedPage packed, Need need) {
+    for (int i = 0; i < columns.length; i++) {
+      if (lacks(packed, need, i)) {
         return false;
       }
     }
     return true;
   }
 
-  /** The page with the first {@code count} of the reader's columns. */
-  private PackedPage load(PackedPage known, int count, int page, int aheadTo) {
-    if (isComplete(known, count)) {
+  private PackedPage load(PackedPage known, Need need, int page, int aheadTo) {
+    if (isComplete(known, need)) {
       return known;
     }
     Place<byte[]> place = file.page(page);
@@ -184,9 +243,9 @@ public final class PageReader {
     Supplier<PackedPage> latest = () -> PackedPage.of(index, page, place.glance());
     return cache.inTurn(
         place,
-        () -> Optional.of(latest.get()).filter(packed -> isComplete(packed, count)),
+        () -> Optional.of(latest.get()).filter(packed -> isComplete(packed, need)),
         () -> {
-          PackedPage grown = decode(latest.get(), count, page, aheadTo);
+          PackedPage grown = decode(keep ? latest.get() : known, need, page, aheadTo);
           if (keep) {
             cache.fill(place, grown.bytes(), grown.bytes().length);
           }
@@ -194,8 +253,9 @@ public final class PageReader {
         });
   }
 
-  private PackedPage decode(PackedPage packed, int count, int page, int aheadTo) {
-    int[] missing = IntStream.range(0, count).filter(i -> lacks(packed, i)).toArray();
+  private PackedPage decode(PackedPage packed, Need need, int page, int aheadTo) {
+    int[] missing =
+        IntStream.range(0, columns.length).filter(i -> lacks(packed, need, i)).toArray();
     Fetched source = source(missing, page, aheadTo);
     @Nullable PackedColumn[] added = new PackedColumn[index.columnIds().length];
     for (int i : missing) {
@@ -217,10 +277,20 @@ public final class PageReader {
       if (whole != null) {
         over(whole);
       } else {
-        fetch(missing, page, aheadTo);
+        fetch(withHeld(missing, page), page, aheadTo);
       }
     }
     return requireNonNull(fetched);
+  }
+
+  /** Pages that need different columns would otherwise fetch what lies ahead again and again. */
+  private int[] withHeld(int[] missing, int page) {
+    Fetched held = fetched;
+    return held == null || page >= held.end - 1
+        ? missing
+        : IntStream.range(0, columns.length)
+            .filter(i -> held.starts[i] >= 0 || Arrays.binarySearch(missing, i) >= 0)
+            .toArray();
   }
 
   private void fetch(int[] missing, int page, int aheadTo) {

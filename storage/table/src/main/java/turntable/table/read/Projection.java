@@ -53,6 +53,16 @@ public final class Projection {
     return columns;
   }
 
+  /** Whether a column was asked for, and is not there only as part of the key. */
+  boolean isOutput(int column) {
+    for (int output : outputs) {
+      if (output == column) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The fields that were asked for, in their order. */
   public Batch output(Chunk chunk) {
     return Batches.select(chunk.rows(), outputs);

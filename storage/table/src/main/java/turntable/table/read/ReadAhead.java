@@ -27,10 +27,18 @@ final class ReadAhead {
   private final Projection projection;
   private final Pruner pruner;
   private final KeyRange range;
+  private final PageReader.Need need;
   private final Supplier<@Nullable Segment> files;
   private final Deque<Started> started = new ArrayDeque<>();
 
-  ReadAhead(FileStore store, Run run, Projection projection, KeyRange range, Pruner pruner) {
+  ReadAhead(
+      FileStore store,
+      Run run,
+      Projection projection,
+      KeyRange range,
+      Pruner pruner,
+      PageReader.Need need) {
+    this.need = need;
     this.store = store;
     this.projection = projection;
     this.pruner = pruner;
@@ -60,7 +68,7 @@ final class ReadAhead {
     PageReader reader = new PageReader(file, projection, true);
     for (int page = 0, end = file.endPage(range); page < end; page++) {
       if (pruner.mayMatch(file.index(), page)) {
-        reader.preload(page, end);
+        reader.preload(page, need, end);
       }
     }
   }

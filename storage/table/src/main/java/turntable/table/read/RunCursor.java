@@ -1,5 +1,9 @@
 package turntable.table.read;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
@@ -7,10 +11,14 @@ import turntable.table.format.FileIndex;
 import turntable.table.format.Segment;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Cursor;
+import turntable.table.layer.Layer;
 import turntable.table.layer.Run;
+import turntable.table.read.PageReader.Need;
 
 /**
  * Reads some ranges of one run, a page at a time, and jumps over the files and pages between them.
+ * One that the pruner rules out is jumped over too, unless it may hide a wanted row of an older
+ * layer. Its rows then come as deletes.
  */
 final class RunCursor implements Cursor {
   /**
@@ -28,6 +36,16 @@ final class RunCursor implements Cursor {
   private final Pruner pruner;
   private final boolean keep;
 
+  /** Of the older layers, and of those with this run. Null if this run may be pruned freely. */
+  private final @Nullable WantedKeys below;
+
+  private final @Nullable WantedKeys hereOrBelow;
+
+  /** Whether the reader can do without the keys of the rows up to this key. */
+  private Predicate<Object[]> needsNoKeys = _ -> false;
+
+  private Need lastNeed = Need.ALL;
+
   /** What is still to be read; null at the end. */
   private @Nullable KeyRanges ranges;
 
@@ -35,31 +53,39 @@ final class RunCursor implements Cursor {
   private @Nullable ReadAhead ahead;
   private int pagesInARow;
 
+  /** {@code layers} has the run, and then those that are older. */
   RunCursor(
       FileStore store,
-      Run run,
+      List<? extends Layer> layers,
       Projection projection,
       KeyRanges ranges,
       Pruner pruner,
       boolean keep) {
     this.store = store;
-    this.run = run;
+    this.run = (Run) layers.getFirst();
+    boolean hides = layers.size() > 1 && !pruner.restrictions().isEmpty();
+    below = hides ? new WantedKeys(store, layers.subList(1, layers.size()), pruner) : null;
+    hereOrBelow = hides ? new WantedKeys(store, layers, pruner) : null;
     this.projection = projection;
     this.ranges = ranges;
     this.pruner = pruner;
     this.keep = keep;
   }
 
+  /** See {@link Chunk#keysAfter}. */
+  void leaveOutKeysWhere(Predicate<Object[]> needsNoKeys) {
+    this.needsNoKeys = needsNoKeys;
+  }
+
   @Override
   public @Nullable Chunk next() {
     while (ranges != null) {
       if (file == null) {
-        Segment segment = store.dataFiles(run.root(), ranges.hull(), pruner).get();
+        Segment segment = nextFile(ranges.hull());
         ranges =
             segment == null ? null : ranges.from(projection.order().key(segment.firstKey()), true);
         if (segment != null && ranges != null && ranges.first().overlaps(segment)) {
-          readAhead(segment, ranges);
-          file = new OpenFile(segment, ranges);
+          open(segment, ranges);
         }
       } else {
         Chunk chunk = file.readPage(ranges);
@@ -71,6 +97,33 @@ final class RunCursor implements Cursor {
     return null;
   }
 
+  private @Nullable Segment nextFile(KeyRange rest) {
+    if (hereOrBelow == null) {
+      return store.dataFiles(run.root(), rest, pruner).get();
+    }
+    Object[] start = hereOrBelow.firstIn(rest);
+    if (start == null || rest.isAbove(start)) {
+      return null;
+    }
+    KeyRange left = rest.isBelow(start) ? rest : rest.from(start, true);
+    return store.dataFiles(run.root(), left, Pruner.none(projection.schema())).get();
+  }
+
+  private void open(Segment segment, KeyRanges left) {
+    Object[] lastKey = projection.order().key(segment.lastKey());
+    boolean mayMatch = below == null || pruner.mayMatch(segment);
+    if (mayMatch || mayHide(left, lastKey)) {
+      readAhead(segment, left);
+      file = new OpenFile(segment, lastKey, mayMatch, left);
+    } else {
+      ranges = left.from(lastKey, false);
+    }
+  }
+
+  private boolean mayHide(KeyRanges left, Object[] upTo) {
+    return below != null && below.anyUpTo(left.hull(), upTo);
+  }
+
   private void readAhead(Segment next, KeyRanges left) {
     if (ahead == null
         && pagesInARow >= PAGES_OF_LONG_SCAN
@@ -78,7 +131,7 @@ final class RunCursor implements Cursor {
         && left.isOneRange()
         && store.isSlow()
         && store.isMissing()) {
-      ahead = new ReadAhead(store, run, projection, left.hull(), pruner);
+      ahead = new ReadAhead(store, run, projection, left.hull(), pruner, lastNeed);
     }
     if (ahead != null) {
       ahead.reach(next);
@@ -89,13 +142,15 @@ final class RunCursor implements Cursor {
     private final DataFile data;
     private final PageReader reader;
     private final Object[] lastKey;
+    private final boolean mayMatch;
     private final int endPage;
     private int page;
 
-    OpenFile(Segment segment, KeyRanges wanted) {
+    OpenFile(Segment segment, Object[] lastKey, boolean mayMatch, KeyRanges wanted) {
+      this.lastKey = lastKey;
+      this.mayMatch = mayMatch;
       data = store.open(segment);
       reader = new PageReader(data, projection, keep);
-      lastKey = projection.order().key(segment.lastKey());
       endPage = data.endPage(wanted.hull());
       page = data.firstPage(wanted.first(), 0);
     }
@@ -106,17 +161,23 @@ final class RunCursor implements Cursor {
       boolean last = page == index.pages() - 1;
       Object[] limit = last ? lastKey : index.firstKey(page + 1, projection.order());
       Chunk chunk = null;
-      if (pruner.mayMatch(index, page)) {
+      boolean matches = mayMatch && pruner.mayMatch(index, page);
+      if (matches || mayHide(wanted, limit)) {
         boolean whole =
             !wanted.first().isAbove(limit)
                 && !wanted.first().isBelow(index.firstKey(page, projection.order()));
+        boolean keyless = matches && whole && !reader.hasDeletes() && needsNoKeys.test(limit);
+        lastNeed = keyless ? Need.OUTPUT : Need.ALL;
+        long aheadTo = page + FIRST_READ_AHEAD_PAGES + READ_AHEAD_GROWTH * pagesInARow;
         chunk =
             reader.read(
                 page,
+                matches ? lastNeed : Need.KEY,
                 whole ? null : wanted,
-                (int)
-                    Math.min(
-                        endPage, page + FIRST_READ_AHEAD_PAGES + READ_AHEAD_GROWTH * pagesInARow));
+                (int) Math.min(endPage, aheadTo));
+        if (keyless) {
+          chunk = new Chunk(requireNonNull(chunk).rows(), null, wanted.first().from(limit, !last));
+        }
       }
       ranges = wanted.from(limit, !last);
       int following = last || ranges == null ? page + 1 : data.firstPage(ranges.first(), page + 1);

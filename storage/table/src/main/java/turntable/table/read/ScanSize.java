@@ -26,10 +26,8 @@ public record ScanSize(FileStore store, Schema schema, List<Restriction> restric
       return 0;
     }
     long rows = 0;
+    Pruner pruner = Pruner.besideKeyRanges(schema, stored);
     for (int i = 0; i < layers.size() && rows < enough; i++) {
-      // Only the oldest layer is pruned.
-      Pruner pruner =
-          i == layers.size() - 1 ? Pruner.besideKeyRanges(schema, stored) : Pruner.none(schema);
       rows +=
           LayerReader.requireKey(layers.get(i), schema) instanceof Run run
               ? in(run, ranges.hull(), pruner, enough - rows)

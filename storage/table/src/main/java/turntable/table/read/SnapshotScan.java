@@ -70,14 +70,13 @@ final class SnapshotScan implements BatchStream {
   @SuppressWarnings("ReferenceEquality") // Contents are replaced whole, and comparing them is dear.
   private @Nullable Chunk advance(Contents contents) {
     if (cursorContents != contents) {
-      KeyRanges rest =
-          last == null
-              ? ranges
-              : ranges.from(reader.projection().order().key(last, last.size() - 1), false);
+      KeyRanges rest = rest();
       cursor =
           rest == null
               ? Cursor.EMPTY
-              : reader.merge(staged.over(contents), rest, pruner).withoutDeletes();
+              : reader
+                  .merge(staged.over(contents), rest, pruner, !ranges.isOneRange())
+                  .withoutDeletes();
     }
     // A cursor that throws is not used again.
     cursorContents = null;
@@ -88,5 +87,15 @@ final class SnapshotScan implements BatchStream {
       cursor = Cursor.EMPTY;
     }
     return last;
+  }
+
+  private @Nullable KeyRanges rest() {
+    if (last == null) {
+      return ranges;
+    }
+    KeyRange after = last.keysAfter();
+    return after != null
+        ? ranges.from(after.low(), after.lowIncluded())
+        : ranges.from(reader.projection().order().key(last, last.size() - 1), false);
   }
 }

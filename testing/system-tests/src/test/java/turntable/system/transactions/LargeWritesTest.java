@@ -38,6 +38,36 @@ class LargeWritesTest extends TwoClients {
     assertThat(one.run(load.formatted("g + 100", "NULL"))).isEqualTo("9001 rows");
   }
 
+  @Test
+  void keysAmongALargeTablesAreLookedUpTogether() {
+    one.must(
+        "CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v >= 0))",
+        "INSERT INTO t SELECT 2 * g, 0 FROM generate_series(1, 140000) g");
+    String load =
+        """
+        INSERT INTO t SELECT CASE g WHEN 1500 THEN %s WHEN 2500 THEN 4 ELSE 280001 - 90 * g END, %s
+        FROM generate_series(1, 3000) g
+        """;
+    assertThat(detailOf(load.formatted("8", "0"))).contains("(id)=(8)");
+    assertThat(detailOf(load.formatted("8", "2000 - g"))).contains("(id)=(8)");
+    assertThat(detailOf(load.formatted("8", "1000 - g"))).contains("Failing row");
+    assertThat(detailOf(load.formatted("279911", "0"))).contains("(id)=(279911)");
+    one.must("BEGIN", "DELETE FROM t WHERE id IN (4, 8)");
+    assertThat(one.run(load.formatted("8", "0"))).isEqualTo("3000 rows");
+    one.must(
+        """
+        MERGE INTO t USING generate_series(1, 20000) g ON id = 7 * g + 300000 * (g % 2)
+        WHEN MATCHED THEN UPDATE SET v = v + 1 WHEN NOT MATCHED THEN INSERT VALUES (7 * g + 300000, 10)
+        """,
+        "INSERT INTO t SELECT 28 * g, 0 FROM generate_series(1, 100) g ON CONFLICT (id) DO UPDATE SET v = t.v + 1",
+        "COMMIT");
+    assertThat(one.must("SELECT count(*), sum(v) FROM t")).isEqualTo("152998|110100");
+  }
+
+  private String detailOf(String failing) {
+    return one.startWithDetail(failing).join();
+  }
+
   private static final String BATCH =
       "INSERT INTO t SELECT g, 'u' || g, 0 FROM generate_series(%d, %d) g";
 

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.PlannedQuery;
@@ -25,6 +26,9 @@ import turntable.table.Row;
 
 /** A write that locks its rows one by one, and then changes them. */
 public final class RowWrite {
+  /** Fewer keys are looked up one by one, as handing them to other threads would cost more. */
+  private static final int MIN_PROBED_ROWS = 64;
+
   private final WriteRun run;
   private final Layout layout;
   private final LockedRows rows;
@@ -36,6 +40,7 @@ public final class RowWrite {
   private long inserts;
 
   private boolean nextInsertFailed;
+  private boolean probed;
   private @Nullable Consumer<Proposal> takerOfUpdates;
 
   public RowWrite(WriteRun run, LockedRows rows) {
@@ -54,6 +59,41 @@ public final class RowWrite {
    * holds them.
    */
   public List<@Nullable Object[]> apply(List<Proposal> atReadPoint) {
+    return probed || atReadPoint.size() < MIN_PROBED_ROWS
+        ? applyInTurn(atReadPoint)
+        : withKeysAtHand(atReadPoint, () -> applyInTurn(atReadPoint));
+  }
+
+  /** For work that applies the proposals, and then looks at their keys again. */
+  public <T> T withKeysAtHand(List<Proposal> proposals, Supplier<T> work) {
+    probed = true;
+    try {
+      return run.view().own().withKeysAtHand(keysOf(proposals), work);
+    } finally {
+      probed = false;
+    }
+  }
+
+  /** The primary keys at which the proposals will look. */
+  private List<List<Object>> keysOf(List<Proposal> proposals) {
+    List<List<Object>> keys = new ArrayList<>();
+    for (Proposal proposal : proposals) {
+      if (!proposal.inserts()) {
+        keys.add(proposal.oldKey().values());
+      }
+      if (layout.hasPrimaryKey()
+          && proposal.makesNewRow()
+          && (proposal.inserts() || !proposal.keepsKey(layout))) {
+        RowKey key = layout.key(RowKey.PRIMARY, proposal.toRow(0, 0, layout));
+        if (key != null) {
+          keys.add(key.values());
+        }
+      }
+    }
+    return keys;
+  }
+
+  private List<@Nullable Object[]> applyInTurn(List<Proposal> atReadPoint) {
     if (run.request().input() instanceof Draft.Picked picked && picked.page().onlyAsks()) {
       new ProposalLocks(run, rows, run.program().command())
           .untouched(atReadPoint)

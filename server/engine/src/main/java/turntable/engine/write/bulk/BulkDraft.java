@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -60,6 +61,8 @@ public final class BulkDraft implements AutoCloseable {
   /** PostgreSQL's COPY tests the checks of so many rows before it looks at their keys. */
   private static final int COPY_BUFFER_ROWS = 1_000;
 
+  private static final int KEYS_PER_PROBE = 16_384;
+
   /** An error, and the number of rows before the one that has it. */
   private record Fault(long row, SqlException error) {}
 
@@ -76,6 +79,10 @@ public final class BulkDraft implements AutoCloseable {
   private final NavigableMap<Long, Long> rowsBefore = new TreeMap<>();
 
   private boolean sortsStoredValues;
+
+  /** Whether primary keys are left to be looked up at the end, when the new rows are sorted. */
+  private boolean probesInOrder;
+
   private long rows;
   private OptionalLong badRow = OptionalLong.empty();
 
@@ -298,15 +305,65 @@ public final class BulkDraft implements AutoCloseable {
     for (int i = 0; mayCollide && i < fields.size(); i++) {
       Row row = layout.row(fields, i, false);
       for (RowKey key : layout.keys(row)) {
-        if ((key.primary() ? layout.hasPrimaryKey() : !sortsStoredValues)
-            && key.findIn(run.view().own()) != null) {
-          if (newest.isTaken(key, true)) {
-            throw run.blame(Constraints.duplicate(run, key), numberOf(row.id()));
-          }
-          run.noteFreedKey();
+        if (key.primary() && layout.hasPrimaryKey()) {
+          probesInOrder = probesInOrder || run.view().own().isDearToFind(key.values());
+        }
+        if ((key.primary() ? layout.hasPrimaryKey() && !probesInOrder : !sortsStoredValues)
+            && isTaken(key)) {
+          RowKey primary = layout.primaryKey(row);
+          RowKey first = probesInOrder && isTaken(primary) ? primary : key;
+          throw run.blame(Constraints.duplicate(run, first), numberOf(row.id()));
         }
       }
     }
+  }
+
+  private boolean isTaken(RowKey key) {
+    if (key.findIn(run.view().own()) == null) {
+      return false;
+    }
+    if (newest.isTaken(key, true)) {
+      return true;
+    }
+    run.noteFreedKey();
+    return false;
+  }
+
+  /** The first of the new rows whose primary key a stored row has. */
+  private Optional<UniqueKeys.Clash> firstTakenIn(Change change) {
+    List<ChangeWriter.Duplicate> waiting = new ArrayList<>();
+    // By id, which is the order of the rows.
+    NavigableMap<Long, ChangeWriter.Duplicate> taken = new TreeMap<>();
+    forEachBatch(
+        change,
+        fields -> {
+          for (int i = 0; i < fields.size(); i++) {
+            Row row = layout.row(fields, i, false);
+            if (taken.isEmpty() || row.id() < taken.firstKey()) {
+              waiting.add(new ChangeWriter.Duplicate(row.id(), layout.primaryKey(row).values()));
+            }
+          }
+          if (waiting.size() >= KEYS_PER_PROBE) {
+            firstTakenAmong(waiting).ifPresent(row -> taken.put(row.id(), row));
+            waiting.clear();
+          }
+        });
+    firstTakenAmong(waiting).ifPresent(row -> taken.put(row.id(), row));
+    return taken.values().stream()
+        .findFirst()
+        .map(row -> new UniqueKeys.Clash(RowKey.PRIMARY, row));
+  }
+
+  private Optional<ChangeWriter.Duplicate> firstTakenAmong(List<ChangeWriter.Duplicate> rows) {
+    return run.view()
+        .own()
+        .withKeysAtHand(
+            rows.stream().map(ChangeWriter.Duplicate::key).toList(),
+            () ->
+                rows.stream()
+                    .sorted(Comparator.comparingLong(ChangeWriter.Duplicate::id))
+                    .filter(row -> isTaken(layout.key(RowKey.PRIMARY, row.key())))
+                    .findFirst());
   }
 
   private void requireSameKeys(Batch proposals, Batch fields) {
@@ -338,6 +395,9 @@ public final class BulkDraft implements AutoCloseable {
 
   private @Nullable Fault firstDuplicateIn(Change change) {
     List<UniqueKeys.Clash> clashes = new ArrayList<>();
+    if (probesInOrder) {
+      firstTakenIn(change).ifPresent(clashes::add);
+    }
     ChangeWriter.Duplicate primary = writer.firstDuplicate();
     if (primary != null) {
       clashes.add(new UniqueKeys.Clash(RowKey.PRIMARY, primary));

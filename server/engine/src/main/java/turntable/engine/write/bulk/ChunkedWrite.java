@@ -203,7 +203,13 @@ public final class ChunkedWrite {
     waiting.clear();
     RowWrite write = new RowWrite(chunk, rows);
     try {
-      finish(rows, write, run.returned(rows.unlessFailing(() -> write.apply(proposals))), last);
+      write.withKeysAtHand(
+          proposals,
+          () -> {
+            List<Batch> answer = run.returned(rows.unlessFailing(() -> write.apply(proposals)));
+            finish(rows, write, answer, last);
+            return answer;
+          });
     } catch (SqlException error) {
       OptionalLong inChunk = EngineProtocol.Supply.blamed(error);
       // A supplied row is inserted, so the rows of the finished chunks have all been added.
