@@ -46,10 +46,21 @@ public final class Planner {
       IntFunction<IndexOffer> offers,
       boolean readSingly,
       Resources resources) {
+    return prepareFor(plan, sources, estimatedRows::applyAsLong, offers, readSingly, resources);
+  }
+
+  /** The same, for sources that can also tell how varied their values are. */
+  public static PreparedQuery prepareFor(
+      Plan plan,
+      List<Source> sources,
+      SourceSizes sizes,
+      IntFunction<IndexOffer> offers,
+      boolean readSingly,
+      Resources resources) {
     Scope scope = new Scope();
     Operator root;
     try {
-      root = NodePlanner.plan(plan, sources, estimatedRows, offers, readSingly, scope);
+      root = NodePlanner.plan(plan, sources, sizes, offers, readSingly, scope);
     } catch (StackOverflowError _) {
       throw tooDeep();
     }

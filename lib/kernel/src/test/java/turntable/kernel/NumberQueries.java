@@ -72,10 +72,12 @@ final class NumberQueries {
     BoundStatement bound =
         Binder.bind((Statement.Plannable) Parser.parseStatement(sql), namespace, List.of());
     IntFunction<DataSource> sources = slot -> tables.get(bound.relations().get(slot).name());
-    return Planner.prepare(
+    return Planner.prepareFor(
             change.apply(((Program.Read<Plan>) bound.program()).query()),
             bound.sources(),
-            slot -> sources.apply(slot).estimatedRows(),
+            SourceSizes.of(sources),
+            _ -> IndexOffer.NONE,
+            false,
             resources)
         .open(sources, parameters, new Cancellable(ZoneOffset.UTC, 0, 0, checksUntilCancelled));
   }

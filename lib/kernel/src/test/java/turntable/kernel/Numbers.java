@@ -38,6 +38,11 @@ final class Numbers implements DataSource {
   }
 
   @Override
+  public double distinctValues(int field) {
+    return field == 1 ? 10 : size;
+  }
+
+  @Override
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
     requests.add(restrictions);
     Restriction onKey =

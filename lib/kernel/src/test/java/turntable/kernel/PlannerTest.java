@@ -31,6 +31,8 @@ class PlannerTest {
           new Numbers(1_000_000_000),
           "large",
           new Numbers(300_000),
+          "facts",
+          new Numbers(1_000_000),
           "tiny",
           new Numbers(5));
   private final Numbers huge = tables.get("huge");
@@ -163,6 +165,18 @@ class PlannerTest {
     checksUntilCancelled.set(2000);
     assertFails("SELECT id, count(*) FROM huge GROUP BY digit, id", SqlState.QUERY_CANCELED);
     assertThat(huge.readers).hasSizeBetween(2, 4);
+  }
+
+  @Test
+  void twoDimensionsAreNotJoinedByAFewValuesFirst() {
+    checksUntilCancelled.set(20_000);
+    String sql =
+        """
+        SELECT count(*) FROM facts f
+        JOIN large a ON a.id = f.id % 300000 JOIN large b ON b.id = (f.id + 10) % 300000
+        WHERE a.digit = b.digit AND b.digit = 1
+        """;
+    assertThat(value(sql)).isEqualTo(100_000L);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Scope;
@@ -156,9 +157,15 @@ final class JoinBlock {
             .mapToDouble(member -> planner.catalogue().distinctValues(member, Double.MAX_VALUE))
             .min()
             .orElseThrow();
-    if (domain < Double.MAX_VALUE) {
-      members.forEach(member -> planner.catalogue().setDistinctValues(member, domain));
-    }
+    // Two leaves can be joined in only one order.
+    OptionalDouble known =
+        domain < Double.MAX_VALUE
+            ? OptionalDouble.of(domain)
+            : leaves.size() > 2
+                ? planner.catalogue().fewSharedValues(members)
+                : OptionalDouble.empty();
+    known.ifPresent(
+        count -> members.forEach(member -> planner.catalogue().setDistinctValues(member, count)));
   }
 
   private List<Part> planLeaves(BitSet needed) {

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
+import turntable.kernel.SourceSizes;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Scope;
 import turntable.kernel.operator.Filter;
@@ -54,7 +54,7 @@ public final class NodePlanner {
   public static Operator plan(
       Plan query,
       List<Source> sources,
-      IntToLongFunction estimatedRows,
+      SourceSizes sizes,
       IntFunction<IndexOffer> offers,
       boolean readSingly,
       Scope scope) {
@@ -65,7 +65,7 @@ public final class NodePlanner {
     Catalogue catalogue =
         new Catalogue(
             sources,
-            estimatedRows,
+            sizes,
             offers,
             normalizer.highestColumnId(),
             !Plans.anyExpression(marked, Pace::isMark));

@@ -55,6 +55,7 @@ final class ScanPlanner {
   }
 
   Planned plan(Demand demand) {
+    planner.catalogue().noteOrigins(scan);
     List<Expr> later = new ArrayList<>(demand.filters());
     // A subquery that reads the row is better run as a join, or after the cheap terms.
     List<Expr> terms =

@@ -9,9 +9,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.scan.Bound;
+import turntable.sql.function.ComparisonCast;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.type.TypeKind;
 
 /** Finds what terms imply about single columns of a scan, whose columns' ids are {@code own}. */
 record ScanTerms(BitSet own) {
@@ -98,12 +100,34 @@ record ScanTerms(BitSet own) {
         Expr.Compare compare = requireNonNull(withColumnFirst(term));
         yield Bound.compare(compare.comparison(), compiler.compile(compare.right()));
       }
+      case Expr.Compare compare when isWidened(compare.right(), column) ->
+          widened(compare.mirrored(), column, compiler);
+      case Expr.Compare compare -> widened(compare, column, compiler);
       case Expr.InList in when isBound(term, column) ->
           Bound.inList(compiler.compile(in.candidates()));
       case Expr.CompareArray any when isBound(term, column) ->
           Bound.inArray(compiler.compile(any.array()));
       default -> null;
     };
+  }
+
+  /** For a date or a timestamp that is compared with a value of a wider type. */
+  private @Nullable Bound widened(Expr.Compare compare, Column column, Compiler compiler) {
+    return isWidened(compare.left(), column) && Terms.isFixed(compare.right(), own)
+        ? Bound.widened(
+            compare.comparison(),
+            compiler.compile(compare.right()),
+            column.type().kind() == TypeKind.DATE,
+            compare.left().type().kind() == TypeKind.TIMESTAMPTZ)
+        : null;
+  }
+
+  private static boolean isWidened(Expr value, Column column) {
+    return value instanceof Expr.Call call
+        && call.function().name().equals(ComparisonCast.NAME)
+        && !column.type().array()
+        && call.arguments().getFirst() instanceof Expr.Reference(var read)
+        && read.id() == column.id();
   }
 
   boolean isLike(Expr.Call call, Column column) {

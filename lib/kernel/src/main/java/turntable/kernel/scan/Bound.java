@@ -7,6 +7,7 @@ import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.Run;
 import turntable.sql.function.LikePrefix;
 import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.type.DateTimes;
 import turntable.sql.type.SqlArrays;
 
 /** What a condition implies about one field, once the values in it are known. */
@@ -29,6 +30,32 @@ public interface Bound {
         case GREATER, GREATER_OR_EQUAL ->
             new Restriction.Range(
                 field.index(), end, comparison == Comparison.GREATER_OR_EQUAL, null, false);
+        case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> null;
+      };
+    };
+  }
+
+  /**
+   * For a date or a timestamp that is widened, and then compared with the value. If that makes it
+   * {@code zoned}, a day's slack covers the offset of any time zone.
+   */
+  static Bound widened(Comparison comparison, Evaluator value, boolean ofDates, boolean zoned) {
+    long unit = ofDates ? DateTimes.DAY : 1;
+    long slack = zoned ? DateTimes.DAY : 0;
+    return (run, field) -> {
+      // Values near the ends of the range widen to those ends.
+      if (!(value.value(run) instanceof Long micros)
+          || micros < Long.MIN_VALUE / 2
+          || micros > Long.MAX_VALUE / 2) {
+        return null;
+      }
+      Long low = Math.floorDiv(micros - slack, unit);
+      Long high = Math.floorDiv(micros + slack, unit);
+      return switch (comparison) {
+        case EQUAL -> new Restriction.Range(field.index(), low, true, high, true);
+        case LESS, LESS_OR_EQUAL -> new Restriction.Range(field.index(), null, false, high, true);
+        case GREATER, GREATER_OR_EQUAL ->
+            new Restriction.Range(field.index(), low, true, null, false);
         case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> null;
       };
     };

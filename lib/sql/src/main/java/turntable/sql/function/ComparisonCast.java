@@ -17,7 +17,7 @@ import turntable.sql.type.TypeKind;
  * between all its finite values and its infinity.
  */
 public record ComparisonCast(ScalarFunction.Body element) implements ScalarFunction.Body {
-  static final String NAME = "comparison_cast";
+  public static final String NAME = "comparison_cast";
 
   /** Null if the ordinary cast between these types serves. */
   public static @Nullable ScalarFunction find(SqlType operand, SqlType to) {

@@ -83,6 +83,11 @@ final class SizeWatch {
     }
 
     @Override
+    public double distinctValues(int field) {
+      return table.distinctValues(field);
+    }
+
+    @Override
     public IndexOffer indexes() {
       return table.indexes();
     }

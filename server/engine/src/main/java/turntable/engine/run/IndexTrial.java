@@ -107,6 +107,11 @@ public final class IndexTrial {
     }
 
     @Override
+    public double distinctValues(int field) {
+      return table.distinctValues(field);
+    }
+
+    @Override
     public IndexOffer indexes() {
       return table.indexes();
     }

@@ -14,9 +14,11 @@ import turntable.engine.run.DataRows;
 import turntable.engine.run.PlannedQuery;
 import turntable.kernel.DataSource;
 import turntable.kernel.IndexOffer;
+import turntable.kernel.MemorySource;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
+import turntable.kernel.SourceSizes;
 import turntable.kernel.planning.Lockstep;
 import turntable.kernel.planning.RetracedRead;
 import turntable.kernel.vector.BatchStream;
@@ -183,13 +185,13 @@ final class KernelQuery implements PlannedQuery {
 
   private PreparedQuery planned(Plan query, IntFunction<DataSource> data, boolean singly) {
     Map<Integer, IndexOffer> offers = new HashMap<>();
-    return Planner.prepare(
+    return Planner.prepareFor(
         query,
         sources,
-        slot ->
+        SourceSizes.of(slot ->
             Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
-                ? data.apply(slot).estimatedRows()
-                : 1,
+                ? data.apply(slot)
+                : new MemorySource(List.of())),
         slot ->
             offers.computeIfAbsent(
                 slot, _ -> spelling.of(sources.get(slot), data.apply(slot).indexes())),
