@@ -91,6 +91,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Choosing a statement's route once](decisions/routes.md)
 - [A piece that is rolled back, or lacks a parent](decisions/undone-pieces.md)
 - [Letting batches over two writers overlap](decisions/guest-links.md)
+- [Crowded lanes](decisions/crowded-lanes.md)
 - [Leasing a sequence to its table's writer](decisions/leased-sequences.md)
 - [S3 behind the blob interface](decisions/s3-store.md)
 - [Sequences keep their value in the catalog](decisions/sequences-by-value.md)

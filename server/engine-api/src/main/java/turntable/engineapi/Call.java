@@ -45,6 +45,30 @@ public record Call(
     return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();
   }
 
+  /** For a node that only needs to know that there is such a call. */
+  public Call withoutValues() {
+    Slots none = new Slots(List.of(), List.of());
+    return new Call(
+        hash,
+        null,
+        none,
+        0,
+        new byte[0],
+        List.of(),
+        false,
+        "",
+        0,
+        0,
+        0,
+        Map.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        0,
+        null,
+        null);
+  }
+
   /** Whether it is a read whose read point is still on its way. */
   public boolean isEarly() {
     return !tables.isEmpty() && tables.getFirst().version() == Table.NEWEST;

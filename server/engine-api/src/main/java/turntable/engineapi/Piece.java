@@ -100,6 +100,10 @@ public record Piece(
   /** By the id of the request. */
   public record Foretold(Map<Long, Reply.Ran> answers) {}
 
+  public Piece with(List<Step> others) {
+    return new Piece(premises, tables, others, partner, undone);
+  }
+
   public Table table(long id) {
     for (Table table : tables) {
       if (table.id() == id) {

@@ -114,6 +114,10 @@ final class HeldLease {
     }
     if (through > reserved) {
       ranDry = true;
+      if (tentative) {
+        // The next batch is likely to be as large.
+        ahead = Math.clamp(wanted, ahead, MOST_AHEAD);
+      }
       return null;
     }
     return tickets.take((int) (through - tickets.drawn()), tentative);

@@ -70,6 +70,31 @@ class PieceLocksTest extends TappedCluster {
   }
 
   @Test
+  void aCrowdOverTwoWritersHoldsUpNoPieceThatDoesNotNeedItsRow() throws SQLException {
+    String pay = "INSERT INTO log (id) VALUES (%d); UPDATE t SET v = v + 1 WHERE id = %d";
+    one.must("ALTER TABLE log SET ENGINE b");
+    IntStream.range(-9, 0).forEach(id -> two.must(pay.formatted(id, 2)));
+    one.must("BEGIN", ADD);
+    List<Client> crowd = new ArrayList<>();
+    List<CompletableFuture<String>> answers = new ArrayList<>();
+    for (int i = 0; i < 70; i++) {
+      crowd.add(new Client(cluster.connect("proxy-2"), schema));
+    }
+    crowd.forEach(client -> answers.add(client.start(pay.formatted(answers.size(), 1))));
+    one.must("SELECT pg_sleep(0.05)");
+
+    two.must("SET statement_timeout = '5s'", pay.formatted(100, 2));
+    assertThat(two.run(pay.formatted(-1, 1))).isEqualTo("error 23505");
+    assertThat(answers).noneMatch(CompletableFuture::isDone);
+    one.must("COMMIT");
+    assertThat(answers).allMatch(answer -> answer.join().equals("1 rows"));
+    assertThat(one.must("SELECT v FROM t WHERE id = 1")).isEqualTo("71");
+    for (Client client : crowd) {
+      client.close();
+    }
+  }
+
+  @Test
   void longBatchesKeepOneOrderAndSkipNoValueThroughFlips() throws SQLException {
     one.must("CREATE TABLE own (id serial PRIMARY KEY, v int)", "INSERT INTO own VALUES (0, 0)");
     IntFunction<String> pay =

@@ -23,6 +23,7 @@ import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.SequenceProtocol.Claimant;
+import turntable.engineapi.Values;
 import turntable.sql.plan.Program;
 
 /** A piece, from its arrival to its reply. One thread has it at a time. */
@@ -36,6 +37,7 @@ final class Arrival {
   private final boolean atPartner;
   private final Map<Long, TableWriter> writers = new HashMap<>(8);
   private final List<@Nullable Execution> steps = new ArrayList<>();
+  private final List<@Nullable List<@Nullable Object>> starts = new ArrayList<>();
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
 
   /** When it first met each lock that it has waited for. */
@@ -43,6 +45,12 @@ final class Arrival {
 
   /** Its place in its lane, which it keeps while it waits. */
   long number;
+
+  /** Whether it has met a lock before its partner ran it, which may yet find an earlier error. */
+  boolean unheard;
+
+  /** Whether its partner must run it before it waits again. */
+  boolean mustBeHeard;
 
   private final @Nullable StepMemo[] memos;
   private int waits;
@@ -72,6 +80,8 @@ final class Arrival {
 
     for (Piece.Step step : piece().steps()) {
       steps.add(isHere(step.atPartner()) ? new Execution(services, job, step.call()) : null);
+      byte[] start = step.flow() == null ? null : step.flow().start();
+      starts.add(start == null ? null : Values.decode(start));
     }
     for (Piece.Table table : piece().tables()) {
       if (isHere(table.atPartner())) {
@@ -178,20 +188,53 @@ final class Arrival {
     return atPartner;
   }
 
-  /** Whether a step at the partner may read a variable that this one sets. */
-  boolean isReadAtPartner(int variable, Flow setter) {
-    for (Piece.Step step : piece().steps()) {
+  /** Of the variables that a step sets, those that a later one of its call may read there. */
+  List<Integer> readAtPartner(int index, List<Integer> set) {
+    Flow setter = requireNonNull(piece().steps().get(index).flow());
+    List<Flow> readers = new ArrayList<>(2);
+    for (Piece.Step step : piece().steps().subList(index + 1, steps.size())) {
       Flow flow = step.flow();
-      // A stage reads the rows that its triggers have set, and none of another write's stages.
-      if (step.atPartner()
-          && flow != null
-          && (CallState.reads(flow, variable)
-              || (flow.stage() != null
-                  && (setter.stage() == null || CallState.assigns(setter, variable))))) {
-        return true;
+      if (flow != null && flow.start() != null) {
+        break;
+      }
+      if (flow != null && step.atPartner()) {
+        readers.add(flow);
       }
     }
-    return false;
+    List<Integer> read = new ArrayList<>(0);
+    for (Integer variable : set) {
+      for (Flow flow : readers) {
+        // A stage reads the rows that its triggers have set, and none of another write's stages.
+        if (CallState.reads(flow, variable)
+            || (flow.stage() != null
+                && (setter.stage() == null || CallState.assigns(setter, variable)))) {
+          read.add(variable);
+          break;
+        }
+      }
+    }
+    return read;
+  }
+
+  /** The values with which a step starts a call, or null. Every run gets the same objects. */
+  @Nullable List<@Nullable Object> startOf(int index) {
+    return starts.get(index);
+  }
+
+  /** The partner has no use for the calls of the leader's steps, which are most of the bytes. */
+  Request requestForPartner() {
+    Piece whole = piece();
+    List<Piece.Step> theirs =
+        whole.steps().stream()
+            .map(step -> step.atPartner() ? step : step.with(step.call().withoutValues()))
+            .toList();
+    return new Request(
+        request.id(),
+        request.owner(),
+        request.caller(),
+        new Request.RunPiece(work.id(), whole.with(theirs), work.lostItsTurn()),
+        request.terms(),
+        request.patienceNanos());
   }
 
   CompletableFuture<Reply> reply() {

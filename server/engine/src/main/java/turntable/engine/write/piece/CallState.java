@@ -36,12 +36,13 @@ final class CallState {
     return index < step + leap;
   }
 
-  void enter(int index, Flow flow) {
+  /** {@code start} has the flow's, decoded. */
+  void enter(int index, Flow flow, @Nullable List<@Nullable Object> start) {
     step = index;
     leap = 0;
     guarded = flow.guarded();
-    if (flow.start() != null) {
-      variables = new ArrayList<>(Values.decode(flow.start()));
+    if (start != null) {
+      variables = new ArrayList<>(start);
       unknown.clear();
     }
     for (Flow.Whole record : flow.records()) {
@@ -57,8 +58,12 @@ final class CallState {
   }
 
   static boolean reads(Flow flow, int variable) {
-    return flow.inputs().contains(variable)
-        || flow.records().stream().anyMatch(record -> record.fields().contains(variable));
+    for (Flow.Whole record : flow.records()) {
+      if (record.fields().contains(variable)) {
+        return true;
+      }
+    }
+    return flow.inputs().contains(variable);
   }
 
   static boolean assigns(Flow flow, int variable) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Job;
 import turntable.engine.write.lock.Holder;
@@ -47,7 +48,7 @@ final class Loan {
   /** Those that an earlier piece waits for. A later one must not get them if they come free. */
   private final Set<Need> barred = new HashSet<>(0);
 
-  private final List<Loan> merged = new ArrayList<>(0);
+  private final List<Runnable> lendersEnds = new ArrayList<>(0);
   private List<Long> lenders = List.of();
   private @Nullable GuestLine line;
   private Reach reach = Reach.ALL;
@@ -84,9 +85,14 @@ final class Loan {
    * Its batch may also use the locks that another has waited for, until {@link #dismissLenders}.
    */
   void merge(Loan other) {
-    merged.add(other);
+    atEnd(other::abandon);
     awaited.addAll(other.awaited);
-    borrowFrom(merged.stream().map(Loan::id).toList());
+    borrowFrom(Stream.concat(lenders.stream(), Stream.of(other.id())).toList());
+  }
+
+  /** For {@link #dismissLenders}. */
+  void atEnd(Runnable endOfLender) {
+    lendersEnds.add(endOfLender);
   }
 
   void borrowFrom(List<Long> owners) {
@@ -103,7 +109,7 @@ final class Loan {
   }
 
   void dismissLenders() {
-    merged.forEach(Loan::abandon);
+    lendersEnds.forEach(Runnable::run);
   }
 
   Set<Need> awaited() {

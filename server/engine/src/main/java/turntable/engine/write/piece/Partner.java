@@ -78,6 +78,11 @@ final class Partner {
     return exists() ? requireNonNull(accountOf(piece).seal()) : Partnership.Seal.NONE;
   }
 
+  /** True if there is none. */
+  boolean hasHeardOf(Arrival piece) {
+    return !exists() || told.containsKey(piece);
+  }
+
   boolean hasNewsFrom(PieceRun run) {
     Influence last = told.get(run.arrival());
     return exists() && (last == null || !last.isSameAs(run.influence()));
@@ -92,7 +97,7 @@ final class Partner {
   boolean takeTurn(List<PieceRun> runs, boolean draws, Loan loan) {
     List<Partnership.Entry> entries = new ArrayList<>(runs.size());
     for (PieceRun run : runs) {
-      Request request = run.arrival().request();
+      Request request = run.arrival().requestForPartner();
       entries.add(
           new Partnership.Entry(
               request.id(), told.containsKey(run.arrival()) ? null : request, run.influence()));
@@ -110,6 +115,7 @@ final class Partner {
     }
     told.clear();
     for (int i = 0; i < runs.size(); i++) {
+      runs.get(i).arrival().unheard = false;
       told.put(runs.get(i).arrival(), entries.get(i).leaders());
       accounts.put(runs.get(i).arrival(), answer.list().get(i));
     }

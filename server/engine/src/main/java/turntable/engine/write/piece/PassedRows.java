@@ -13,8 +13,9 @@ import turntable.sql.type.RowValue;
  * The rows that the steps of one statement have handed on so far, as the parameters that hold them.
  */
 final class PassedRows {
-  private final Map<Integer, List<RowValue>> parameters = new HashMap<>(0);
+  private Map<Integer, List<RowValue>> parameters = Map.of();
 
+  /** The result never changes. */
   Map<Integer, List<RowValue>> parameters() {
     return parameters;
   }
@@ -28,11 +29,14 @@ final class PassedRows {
 
   private void add(int parameter, List<RowValue> rows) {
     if (parameter >= 0) {
-      parameters.computeIfAbsent(parameter, _ -> new ArrayList<>()).addAll(rows);
+      List<RowValue> all = new ArrayList<>(parameters.getOrDefault(parameter, List.of()));
+      all.addAll(rows);
+      parameters = new HashMap<>(parameters);
+      parameters.put(parameter, all);
     }
   }
 
   void clear() {
-    parameters.clear();
+    parameters = Map.of();
   }
 }

@@ -164,6 +164,10 @@ final class PieceRun implements Speculation {
         && theirs().influence().stop() == null;
   }
 
+  boolean isOvertakenHere() {
+    return refusal instanceof AgainException again && again.why() == Reply.Why.OVERTAKEN;
+  }
+
   /** Unless null, the request is to end with this, and to have no effect. */
   @Nullable Throwable refused() {
     Stop stop = stop();
@@ -337,7 +341,7 @@ final class PieceRun implements Speculation {
     } else if (!call.skips(index)) {
       Flow flow = steps.get(index).flow();
       if (flow != null) {
-        call.enter(index, flow);
+        call.enter(index, flow, arrival.startOf(index));
       }
       if (!arrival.isHere(steps.get(index).atPartner())) {
         standBy(index);
@@ -407,10 +411,7 @@ final class PieceRun implements Speculation {
 
   /** Whatever the leader tells takes another turn, so it keeps what the partner does not need. */
   private void tell(Flow flow, List<Integer> set) {
-    List<Integer> needed =
-        arrival.isAtPartner()
-            ? set
-            : set.stream().filter(each -> arrival.isReadAtPartner(each, flow)).toList();
+    List<Integer> needed = arrival.isAtPartner() ? set : arrival.readAtPartner(position / 2, set);
     if (arrival.isAtPartner() || !needed.isEmpty() || !call.isAsGuessed(flow)) {
       other.tell(call.left(needed));
     }

@@ -15,6 +15,7 @@ import turntable.engine.write.lock.Waits;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Partnership;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Address;
@@ -27,6 +28,7 @@ public final class Pieces {
   private final PieceContext context;
   private final GuestBatches guests;
   private final WarmUp warmUp;
+  private final NewestRoutes routes = new NewestRoutes();
 
   /** A lane is here only while it has work. */
   private final Map<Lane.Key, Lane> lanes = new ConcurrentHashMap<>();
@@ -62,6 +64,7 @@ public final class Pieces {
       throw AgainException.stepByStep();
     }
     warmUp.noteRealRun();
+    requireNewestRoutes(((Request.RunPiece) request.work()).piece());
     Arrival piece = new Arrival(job, request, context, false);
     Lane.Key key = new Lane.Key(piece.lowestTarget(), piece.lowestAtPartner());
     Lane lane = lanes.get(key);
@@ -79,6 +82,15 @@ public final class Pieces {
     } while (!lane.offer(piece));
     piece.forEachPlaces(Places::takeAll);
     return piece.reply();
+  }
+
+  private void requireNewestRoutes(Piece piece) {
+    if (routes.note(piece)) {
+      lanes.values().forEach(lane -> lane.sendBack(each -> routes.isOutdated(each.piece())));
+    }
+    if (routes.isOutdated(piece)) {
+      throw AgainException.overtaken();
+    }
   }
 
   private Line lineOf(Lane.Key key, Address partner) {

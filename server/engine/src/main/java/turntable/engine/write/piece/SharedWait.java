@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
@@ -18,6 +21,7 @@ import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Terms;
+import turntable.net.Address;
 import turntable.net.TimeLimits;
 import turntable.sql.memory.Futures;
 
@@ -37,6 +41,9 @@ final class SharedWait {
    * to the end, where others can join them.
    */
   private static final Duration SENIOR = Duration.ofMillis(200);
+
+  /** So long at most, a piece waits for a lock that an error at its partner may spare it. */
+  private static final Duration UNHEARD = Duration.ofMillis(300);
 
   private static final int WAITS_WITHOUT_KEEPING = 2;
 
@@ -58,6 +65,11 @@ final class SharedWait {
   private volatile BooleanSupplier isFollowed = () -> false;
 
   private Runnable giveUp = () -> {};
+
+  /** Under which it has the earlier locks of its path, or zero. */
+  private volatile long owner;
+
+  private volatile BooleanSupplier hasItsLocks = () -> false;
 
   /** The lock that is waited for now, and who is in the way. */
   private volatile Need awaited;
@@ -86,6 +98,19 @@ final class SharedWait {
 
   Need awaited() {
     return awaited;
+  }
+
+  @Nullable Address partner() {
+    return first.piece().partner();
+  }
+
+  long owner() {
+    return owner;
+  }
+
+  /** Whether it has been granted the last of them, and so is about to end. */
+  boolean hasItsLocks() {
+    return hasItsLocks.getAsBoolean();
   }
 
   /** False if it is too late, or the piece would pass others who wait, or lose its own place. */
@@ -125,6 +150,7 @@ final class SharedWait {
   /** It keeps the earlier locks only while the queue for the next one moves. */
   private Loan awaitAll(List<Need> needs) {
     Loan loan = new Loan(context, first.piece().partner());
+    owner = loan.id();
     try {
       Job job = standInFor(loan);
       boolean holdsOthers = false;
@@ -161,6 +187,8 @@ final class SharedWait {
             first.job()::patienceNanos,
             (event, inTheWay) -> {
               cause = inTheWay;
+              hasItsLocks =
+                  () -> need.equals(path.getLast()) && event.state() == Future.State.SUCCESS;
               waiting.until(event, inTheWay);
             }));
   }
@@ -177,7 +205,7 @@ final class SharedWait {
     giveUp =
         () -> {
           job.cancel();
-          loan.partner().dismiss();
+          loan.abandon();
         };
     return job;
   }
@@ -205,6 +233,17 @@ final class SharedWait {
     return left;
   }
 
+  /** For one whose members have been dismissed before its turn. It frees what it has. */
+  synchronized void giveUp() {
+    giveUp.run();
+  }
+
+  synchronized List<Arrival> remove(Predicate<Arrival> which) {
+    List<Arrival> chosen = members.keySet().stream().filter(which).toList();
+    chosen.forEach(this::leave);
+    return chosen;
+  }
+
   /** Waits as the piece's own request, which may be cancelled or run out of time. */
   private void attend(Arrival piece, CompletableFuture<Void> dismissed) {
     long began = System.nanoTime();
@@ -223,7 +262,15 @@ final class SharedWait {
         }
         throw new AgainException(Reply.Why.WOULD_WAIT);
       }
-      context.waits().of(piece.job(), awaited.tableId()).until(dismissed, () -> cause.blockers());
+      CompletableFuture<Void> end =
+          piece.unheard
+              ? dismissed.copy().completeOnTimeout(null, UNHEARD.toNanos(), TimeUnit.NANOSECONDS)
+              : dismissed;
+      context.waits().of(piece.job(), awaited.tableId()).until(end, () -> cause.blockers());
+      if (leave(piece)) {
+        piece.mustBeHeard = true;
+        lane.runAgain(piece);
+      }
     } catch (RuntimeException reason) {
       if (leave(piece)) {
         piece.reply().completeExceptionally(reason);

@@ -2,10 +2,10 @@ package turntable.engine.write.piece;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
@@ -16,27 +16,17 @@ import turntable.table.Row;
  * and computes the step only if it finds something else.
  */
 final class StepMemo {
-  private static final byte[] NONE = {};
-
   private record Look(Function<PieceRun, @Nullable Object> again, @Nullable Object seen) {}
 
-  private final byte[] parameters;
+  private final Map<Integer, ?> given;
+  private final List<@Nullable Object> variables;
   private final List<Look> looks = new ArrayList<>(4);
   private @Nullable StepResult result;
 
+  /** It keeps both, so neither may change. */
   StepMemo(Map<Integer, ?> given, List<@Nullable Object> variables) {
-    parameters = given.isEmpty() && variables.isEmpty() ? NONE : encode(given, variables);
-  }
-
-  /** Values that are equal in SQL, such as 1.0 and 1.00, may give different results. */
-  private static byte[] encode(Map<Integer, ?> given, List<@Nullable Object> variables) {
-    List<@Nullable Object> all = new ArrayList<>(variables);
-    new TreeMap<>(given)
-        .forEach((index, value) -> {
-          all.add(index.longValue());
-          all.add(value);
-        });
-    return Values.encode(all);
+    this.given = given;
+    this.variables = variables;
   }
 
   <T extends @Nullable Object> T look(PieceRun run, Function<PieceRun, T> look) {
@@ -56,7 +46,7 @@ final class StepMemo {
 
   /** Null unless it still holds for a step with the other's parameters. */
   @Nullable StepResult resultFor(StepMemo other, PieceRun run) {
-    if (result == null || !Arrays.equals(parameters, other.parameters)) {
+    if (result == null || !hasInputsOf(other)) {
       return null;
     }
     for (Look look : looks) {
@@ -65,6 +55,35 @@ final class StepMemo {
       }
     }
     return result;
+  }
+
+  private boolean hasInputsOf(StepMemo other) {
+    if (!given.keySet().equals(other.given.keySet())
+        || variables.size() != other.variables.size()) {
+      return false;
+    }
+    for (int i = 0; i < variables.size(); i++) {
+      if (!isSameValue(variables.get(i), other.variables.get(i))) {
+        return false;
+      }
+    }
+    for (Map.Entry<Integer, ?> each : given.entrySet()) {
+      if (!isSameValue(each.getValue(), other.given.get(each.getKey()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Values that are equal in SQL, such as 1.0 and 1.00, may give different results. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSameValue(@Nullable Object one, @Nullable Object other) {
+    if (one == other || one == null || one instanceof Long || one instanceof byte[]) {
+      return Objects.deepEquals(one, other);
+    }
+    return Arrays.equals(
+        Values.encode(Collections.singletonList(one)),
+        Values.encode(Collections.singletonList(other)));
   }
 
   private static boolean isSame(@Nullable Object one, @Nullable Object other) {

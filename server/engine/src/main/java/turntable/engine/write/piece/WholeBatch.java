@@ -1,10 +1,12 @@
 package turntable.engine.write.piece;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engineapi.Reply;
@@ -33,6 +35,9 @@ final class WholeBatch {
   /** The latest run of each piece that has no reply yet. */
   private final List<PieceRun> runs = new ArrayList<>();
 
+  /** The runs that ended at a lock here before the partner had heard of them. */
+  private final List<PieceRun> keptFromPartner = new ArrayList<>(0);
+
   private long waitedNanos;
 
   /** The pieces must have the loan's partner. */
@@ -41,17 +46,23 @@ final class WholeBatch {
     this.services = context.services();
     this.batch = new BatchRuns(context, loan);
     this.partner = loan.partner();
-    this.pieces = pieces;
+    this.pieces = new ArrayList<>(pieces);
   }
 
-  /** Returns the runs of the pieces that must wait for a lock. All the others get their replies. */
-  List<PieceRun> play() {
+  /**
+   * Returns the runs of the pieces that must wait for a lock. All the others get their replies. In
+   * a {@code crowded} lane, one more run of each piece would cost more than a trip under the locks.
+   */
+  List<PieceRun> play(boolean crowded) {
     Commits commits = new Commits(services, batch.loan(), batch.serials());
     try {
-      if (partner.exists() && !pieces.isEmpty()) {
+      if (partner.exists() && !crowded && !pieces.isEmpty()) {
         askPartnerFirst();
       }
       runTimed(batch);
+      if (partner.exists() && crowded) {
+        keepBlockedFromPartner();
+      }
       int draws = 0;
       do {
         if (++draws > MAX_DRAWS) {
@@ -60,20 +71,21 @@ final class WholeBatch {
         settle();
       } while (!drawAndForetell());
       List<PieceRun> answered = runs.stream().filter(PieceRun::hasAnswers).toList();
-      List<PieceRun> blocked = runs.stream().filter(run -> !run.hasAnswers()).toList();
       batch.prepareToCommit(answered);
       commits.send(answered);
-      return blocked;
+      return Stream.concat(keptFromPartner.stream(), runs.stream().filter(run -> !run.hasAnswers()))
+          .sorted(Comparator.comparingLong(run -> run.arrival().number))
+          .toList();
     } catch (RuntimeException | Error failure) {
       pieces.forEach(piece -> piece.reply().completeExceptionally(failure));
-      return List.of();
+      return keptFromPartner;
     } finally {
       commits.giveBack();
     }
   }
 
   boolean waitedForStorage() {
-    return waitedNanos > STORAGE_NANOS * pieces.size();
+    return waitedNanos > STORAGE_NANOS * (pieces.size() + keptFromPartner.size());
   }
 
   /**
@@ -88,6 +100,22 @@ final class WholeBatch {
       none.end();
     }
     partner.takeTurn(runs, false, batch.loan());
+  }
+
+  /** They have left no rows, so the other runs stand. */
+  private void keepBlockedFromPartner() {
+    for (Iterator<PieceRun> each = runs.iterator(); each.hasNext(); ) {
+      PieceRun run = each.next();
+      if (run.waitsHere() && !run.arrival().mustBeHeard) {
+        each.remove();
+        pieces.remove(run.arrival());
+        run.arrival().unheard = true;
+        keptFromPartner.add(run);
+      } else if (run.isOvertakenHere()) {
+        each.remove();
+        run.arrival().sendBack(Reply.Why.OVERTAKEN);
+      }
+    }
   }
 
   private void runTimed(BatchRuns on) {
@@ -116,7 +144,7 @@ final class WholeBatch {
    */
   private void settle() {
     for (int turns = 0; ; runAll()) {
-      if (runs.stream().allMatch(PieceRun::waitsHere)) {
+      if (runs.stream().allMatch(run -> run.waitsHere() && partner.hasHeardOf(run.arrival()))) {
         // Nothing will commit, so the partner need not hear of it.
         return;
       }

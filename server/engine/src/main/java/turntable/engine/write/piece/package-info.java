@@ -13,7 +13,8 @@
  *       its sequence values, and a {@code StepMemo} spares computing a step twice.
  *   <li>Committing: a {@code WholeBatch} or a {@code SlicedBatch} has the runs made, and {@code
  *       Commits} sends them, once {@code Foretelling} has given the proxies their answers.
- *   <li>Waiting: pieces that meet another's lock hold nothing, and join a {@code SharedWait}.
+ *   <li>Waiting: pieces that meet another's lock hold nothing, and join a {@code SharedWait}. The
+ *       lane's {@code Backlog} has them, and chooses the next batch.
  *   <li>Two writers: the leader knows the other as its {@code Partner}, which runs its own steps as
  *       a {@code GuestBatch} of a {@code GuestLine}.
  * </ul>

@@ -1,0 +1,33 @@
+# Crowded lanes
+
+**Problem.** On 32 quiet cores, untidy payments fell from about 1,500 a second to 460 to 810 through flips, with 23 cores idle.
+
+**How we knew.** A build that logs each batch, run, turn and grant of the fee row, with the cluster and its load on five cores of a busy machine and a round trip of 1 ms.
+Offered 500 a second, it served them while still and 292 through flips. Times on those cores are several times too long, so read the counts.
+
+| Where the fee row's time went | Measured |
+| --- | --- |
+| The one payment in 100 that goes statement by statement | It holds the row for 12.5 trips alone. Behind a batch it also waits for that one's commits, and takes one more read point. |
+| Runs that were thrown away, while the tables were apart | 6 to 14 runs for each commit. A batch ran without locks, asked its partner, and only then found the row held. |
+| A batch that had the row by waiting | It too ran once without locks and asked its partner, with the row held |
+| A crowd in many small waits | Each piece that had also met a held merchant's row had a place of its own in the fee row's queue, and each place cost a batch's trips |
+| Pieces on a route that had flipped | They kept their places for up to a second, and then took a turn at the row only to be sent back |
+| Rollbacks, missing parents and the checks on engine B | Nothing that showed: 3 pieces of 17,305 left the path |
+
+## The rule
+
+A few pieces wait in PostgreSQL's order, as before. **A crowd, which is more than four, waits and moves as one** (`Backlog`).
+
+| Change | What it spares |
+| --- | --- |
+| A crowded batch takes its locks first, and does not tell its partner of pieces that must wait | One run of each piece, and every turn while a client has the row |
+| When any of a crowd gets a row, all who wait for that row go along. A batch may use all that its lane's waits hold. | A batch for each further place in the queue |
+| The lane rests while a full batch is waiting, for at most 100 ms | Running a long queue again at every turn |
+| A batch with a partner has at most 64 new pieces | A failure at the partner makes all behind it run again |
+| The first piece on a new route sends back all that are on the old one (`NewestRoutes`) | Their turns, and the chains that their rejections would end |
+| A step's inputs are compared without being encoded, and the partner is not sent the leader's calls | About a seventh of the lane's samples in one profile |
+| A transaction with a few small writes sends them all each time, so that its last write seals them | One trip of a client's hold for each such table |
+| A write with triggers uses the read point that confirmed its lock | One more |
+
+A piece that waits unheard may have an error at its partner that PostgreSQL would have given at once. So after 300 ms it runs again, and is then told to the partner.
+Neither the exchange nor what a lock protects has changed, so the models stand.
