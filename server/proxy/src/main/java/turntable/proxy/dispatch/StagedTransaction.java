@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -79,6 +80,10 @@ public final class StagedTransaction implements Transaction {
   private final StagedWork work = new StagedWork();
   private @Nullable ReadPoint pinned;
 
+  /** The read point that confirmed its locks once {@code stagedStep} was staged, if any did. */
+  private @Nullable ReadPoint afterStaging;
+
+  private int stagedStep;
   private @Nullable Marks marks;
   private @Nullable HiddenWrites hidden;
   private boolean over;
@@ -108,6 +113,16 @@ public final class StagedTransaction implements Transaction {
     } catch (LockLostException lost) {
       throw lost.error();
     }
+  }
+
+  @Override
+  public ReadPoint readPointSinceWrite(long[] tableIds) {
+    ReadPoint last = afterStaging;
+    return last != null
+            && stagedStep == owner.step()
+            && Arrays.stream(tableIds).allMatch(last.tables()::containsKey)
+        ? last
+        : readPoint(tableIds);
   }
 
   @Override
@@ -324,11 +339,13 @@ public final class StagedTransaction implements Transaction {
    */
   private StagedTable stage(
       Request.Target target, Definition.Table table, StagedPart part, Member writer) {
+    afterStaging = null;
     Grant grant = part.grant();
     boolean ahead = grant != null && holdsLocks() && isAheadOfLocks(grant, part);
     StagedTable staged = work.add(owner.step(), target, table, part, writer);
     if (ahead || (grant != null && staged.locks().inDoubt())) {
-      readPoint(new long[] {target.head().id()});
+      afterStaging = readPoint(new long[] {target.head().id()});
+      stagedStep = owner.step();
     }
     return staged;
   }

@@ -863,13 +863,14 @@ final class PiecedWrite {
     List<String> names = RowValue.defaultNames(types.size());
 
     // What the transaction has staged since may rest on rows that the statement's snapshot lacks.
-    ReadPoint point =
-        sentAny
-                || amongOthers
-                || (confirmed.runner() instanceof QueryView && program.fires() != null)
-                || host.nesting().statements() != statementsBefore
-            ? runner.readPoint(piece.statement().tableIds())
-            : confirmed.point();
+    ReadPoint point = confirmed.point();
+    if (sentAny) {
+      point = runner.readPointSinceWrite(piece.statement().tableIds());
+    } else if (amongOthers
+        || (confirmed.runner() instanceof QueryView && program.fires() != null)
+        || host.nesting().statements() != statementsBefore) {
+      point = runner.readPoint(piece.statement().tableIds());
+    }
     Confirmed part = new Confirmed(piece, runner, point, confirmed.entries());
     Invocation invocation =
         run.invocation(

@@ -12,6 +12,11 @@ public interface Runner {
   /** A newly confirmed read point for these tables. Those that are not committed are left out. */
   ReadPoint readPoint(long[] tableIds);
 
+  /** As {@link #readPoint}, but any that was confirmed after its last write will do. */
+  default ReadPoint readPointSinceWrite(long[] tableIds) {
+    return readPoint(tableIds);
+  }
+
   /** Whether it holds locks, which each read point then confirms. */
   default boolean holdsLocks() {
     return false;

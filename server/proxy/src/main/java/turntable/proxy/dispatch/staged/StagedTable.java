@@ -31,6 +31,9 @@ import turntable.sql.schema.StoredObject;
 
 /** A transaction's parts for one table, and its locks there. */
 public final class StagedTable {
+  private static final int FEW_WRITES = 4;
+  private static final int SMALL_BYTES = 8 << 10;
+
   /** A part whose rows are in files costs each statement as much as this many bytes of rows. */
   private static final long BYTES_PER_RUN = 64 << 10;
 
@@ -434,9 +437,20 @@ public final class StagedTable {
   }
 
   public void noteSentTo(Member node) {
-    if (parts.size() - firstVisible > Call.Table.UNCACHED_PARTS) {
+    List<StagedPart> visible = parts.subList(firstVisible, parts.size());
+    if (visible.size() > Call.Table.UNCACHED_PARTS
+        && (!cached.isEmpty() || !areFewAndSmall(visible))) {
       cached.put(node, parts.size());
     }
+  }
+
+  /** A writer that is sent them all seals them as it goes, which spares the commit a trip. */
+  private static boolean areFewAndSmall(List<StagedPart> some) {
+    return some.stream().filter(part -> part.kind() != StagedPart.Kind.LOCKS).count() <= FEW_WRITES
+        && some.stream()
+            .allMatch(
+                part -> part.kind() == StagedPart.Kind.ROWS || part.kind() == StagedPart.Kind.LOCKS)
+        && some.stream().mapToLong(StagedPart::bytes).sum() <= SMALL_BYTES;
   }
 
   /** The node that writes the table now, or null if none does. */
