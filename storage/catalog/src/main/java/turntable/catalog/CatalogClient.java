@@ -170,6 +170,12 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
+  public CompletableFuture<Outcome> commitAwaited(
+      Commit commit, List<LockTrace> locks, Deadline deadline) {
+    return write(commit, locks, command -> commands.submitAwaited(command, deadline));
+  }
+
+  @Override
   public CompletableFuture<ReadPoint> readPoint(long[] tableIds, Deadline deadline) {
     return readPoints.of(tableIds, deadline);
   }

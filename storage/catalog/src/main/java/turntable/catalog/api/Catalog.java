@@ -62,6 +62,12 @@ public interface Catalog {
     return commit(commit, locks, deadline);
   }
 
+  /** For one that a busy row's next holder is waiting for. It does not sit out the log's turn. */
+  default CompletableFuture<Outcome> commitAwaited(
+      Commit commit, List<LockTrace> locks, Deadline deadline) {
+    return commit(commit, locks, deadline);
+  }
+
   /** For a commit that holds no locks. */
   default CompletableFuture<Outcome> commit(Commit commit, Deadline deadline) {
     return commit(commit, List.of(), deadline);

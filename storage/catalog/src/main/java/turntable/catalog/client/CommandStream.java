@@ -26,7 +26,7 @@ public final class CommandStream {
   /** A batch outlives any one caller's deadline; the link bounds each attempt. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
-  private record Noted(Command command, List<Notice> notices) {
+  private record Noted(Command command, List<Notice> notices, boolean awaited) {
     /** A session's commit has notices if others wait for its locks. Other commands do not say. */
     boolean mayHoldOthersUp() {
       Commit commit = command.carriedCommit();
@@ -67,6 +67,7 @@ public final class CommandStream {
                         view.term(),
                         new Request.Commands(commands),
                         last
+                            || batch.stream().anyMatch(Noted::awaited)
                             || (link.servesSessions()
                                 && batch.stream().anyMatch(Noted::mayHoldOthersUp)),
                         notices,
@@ -106,8 +107,17 @@ public final class CommandStream {
 
   public CompletableFuture<Command.Result> submit(
       Command command, List<Notice> notices, Deadline deadline) {
+    return add(new Noted(command, notices, false), deadline);
+  }
+
+  /** Its batch is hurried. */
+  public CompletableFuture<Command.Result> submitAwaited(Command command, Deadline deadline) {
+    return add(new Noted(command, List.of(), true), deadline);
+  }
+
+  private CompletableFuture<Command.Result> add(Noted noted, Deadline deadline) {
     // Whatever else this loop commits in the same burst shares the batch.
-    return batcher.add(new Noted(command, notices), deadline, Loop.currentOrCaller());
+    return batcher.add(noted, deadline, Loop.currentOrCaller());
   }
 
   public void expire() {

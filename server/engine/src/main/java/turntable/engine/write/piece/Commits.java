@@ -32,6 +32,9 @@ final class Commits {
 
   private final SequencedMap<Arrival, CompletableFuture<Outcome>> byPiece = new LinkedHashMap<>();
 
+  /** Whether another waits for the batch's locks, and so will wait for its outcomes. */
+  private boolean awaited;
+
   Commits(Services services, Loan loan, Serials serials) {
     this.serials = serials;
     this.services = services;
@@ -43,6 +46,7 @@ final class Commits {
    * outcome. False unless it has sent them all.
    */
   boolean send(List<PieceRun> runs) {
+    awaited = awaited || loan.tables().stream().anyMatch(BorrowedTable::isAwaited);
     for (int i = 0; i < runs.size(); i++) {
       try {
         PieceRun run = runs.get(i);
@@ -120,9 +124,10 @@ final class Commits {
     return own -> {
       List<Part> parts = new ArrayList<>(own);
       parts.addAll(theirs.parts());
-      return services
-          .catalog()
-          .commit(new Commit(id, parts, conditions), traces, Services.catalogDeadline());
+      Commit commit = new Commit(id, parts, conditions);
+      return awaited
+          ? services.catalog().commitAwaited(commit, traces, Services.catalogDeadline())
+          : services.catalog().commit(commit, traces, Services.catalogDeadline());
     };
   }
 
