@@ -67,8 +67,8 @@ public record Contents(List<Layer> layers, boolean truncated, long tailBytes) {
       bytes +=
           300
               + (layer instanceof MemoryLayer memory
-                  ? memory.tree().bytes()
-                      + 80 * memory.rows()
+                  ? memory.tree().weight()
+                      + memory.tree().decoded().bytes()
                       + memory.indexes().weight()
                       + memory.keys().weight()
                   : ((Run) layer).keyBytes());

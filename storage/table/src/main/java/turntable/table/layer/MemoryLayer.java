@@ -20,9 +20,6 @@ import turntable.table.read.Projection;
 public record MemoryLayer(
     RowLayout layout, KeyOrder order, RowTree tree, TailIndexes indexes, TailKeys keys)
     implements Layer {
-  /** A scan starts with few rows, because a LIMIT may end it. */
-  private static final int FIRST_CHUNK_ROWS = 128;
-
   MemoryLayer(RowLayout layout) {
     this(layout, new KeyOrder(layout.keyTypes()), new RowTree(), new TailIndexes(), new TailKeys());
   }
@@ -62,28 +59,11 @@ public record MemoryLayer(
   }
 
   public Cursor scan(KeyRanges ranges, Projection projection) {
-    return new Cursor() {
-      private @Nullable KeyRanges rest = ranges;
-      private int limit = FIRST_CHUNK_ROWS;
-
-      @Override
-      public @Nullable Chunk next() {
-        List<byte[]> rows = new ArrayList<>();
-        while (rest != null && rows.size() < limit) {
-          tree.collect(rest.first(), limit, rows);
-          rest =
-              rows.size() < limit
-                  ? skipToRows(rest.afterFirst())
-                  : rest.from(layout.key(rows.getLast()), false);
-        }
-        limit = Batches.ROWS;
-        return rows.isEmpty() ? null : decode(rows, projection);
-      }
-    };
+    return new MemoryCursor(this, ranges, projection);
   }
 
   /** Jumps over the ranges before the next row, as there may be far more ranges than rows. */
-  private @Nullable KeyRanges skipToRows(@Nullable KeyRanges ranges) {
+  @Nullable KeyRanges skipToRows(@Nullable KeyRanges ranges) {
     if (ranges == null) {
       return null;
     }
@@ -98,29 +78,9 @@ public record MemoryLayer(
   }
 
   public Chunk decode(List<byte[]> rows, Projection projection) {
-    ChunkBuilder out = new ChunkBuilder(projection, rows.size());
-    Schema.Field[] fields = projection.columns();
-    @Nullable VectorBuilder[] targets = new VectorBuilder[layout.columnIds().size() + 2];
-    int needed = 0;
-    for (int i = 0; i < fields.length; i++) {
-      int index = layout.indexOf(fields[i].id());
-      if (index < 0) {
-        out.column(i)
-            .append(
-                Vectors.constant(fields[i].type(), fields[i].missingValue(), rows.size()),
-                0,
-                rows.size());
-      } else {
-        targets[index] = out.column(i);
-        needed = Math.max(needed, index + 1);
-      }
-    }
+    RowDecoder out = new RowDecoder(layout, projection, rows.size());
     for (byte[] row : rows) {
-      for (int i = 0, at = RowLayout.VALUES_START; i < needed; i++) {
-        VectorBuilder target = targets[i];
-        at = target == null ? Values.after(row, at) : Values.readInto(row, at, target);
-      }
-      out.endRows(1, RowLayout.isDelete(row));
+      out.add(row);
     }
     return out.build();
   }

@@ -15,17 +15,33 @@ import turntable.table.read.KeyRange;
  */
 public final class RowTree {
   private static final int MAX_ENTRIES = 32;
+  private static final int BYTES_PER_ENTRY = 80;
 
   /** A leaf holds rows. An inner node holds nodes, and its first key is never consulted. */
-  private static final class Node {
+  static final class Node {
     private final NodeKeys keys;
     private final Object[] entries;
     private final boolean leaf;
+
+    /** Only {@link DecodedLeaves} uses it. */
+    volatile DecodedLeaves.@Nullable Columns decoded;
 
     Node(NodeKeys keys, Object[] entries, boolean leaf) {
       this.keys = keys;
       this.entries = entries;
       this.leaf = leaf;
+    }
+
+    int size() {
+      return entries.length;
+    }
+
+    byte[] row(int index) {
+      return (byte[]) entries[index];
+    }
+
+    Object[] key(int index) {
+      return keys.get(index);
     }
 
     int height() {
@@ -50,6 +66,10 @@ public final class RowTree {
     int firstIn(KeyRange range, int start) {
       return KeyOrder.countWhile(
           start, entries.length, i -> range.isBelow(keys.compare(i, range.low(), range.order())));
+    }
+
+    boolean isAbove(KeyRange range, int index) {
+      return range.isAbove(keys.compare(index, range.high(), range.order()));
     }
 
     Node replace(int index, Object entry) {
@@ -80,12 +100,18 @@ public final class RowTree {
   private final Node root;
   private final int size;
   private final long bytes;
+  private final DecodedLeaves decoded;
 
   public RowTree() {
-    this(new Node(new NodeKeys.General(new Object[0][]), new Object[0], true), 0, 0);
+    this(
+        new Node(new NodeKeys.General(new Object[0][]), new Object[0], true),
+        0,
+        0,
+        new DecodedLeaves());
   }
 
-  private RowTree(Node root, int size, long bytes) {
+  private RowTree(Node root, int size, long bytes, DecodedLeaves decoded) {
+    this.decoded = decoded;
     this.root = root;
     this.size = size;
     this.bytes = bytes;
@@ -97,6 +123,15 @@ public final class RowTree {
 
   public long bytes() {
     return bytes;
+  }
+
+  DecodedLeaves decoded() {
+    return decoded;
+  }
+
+  /** About how much heap the rows take as they are stored. */
+  long weight() {
+    return bytes + (long) BYTES_PER_ENTRY * size;
   }
 
   byte @Nullable [] get(KeyOrder order, Object[] key) {
@@ -115,12 +150,13 @@ public final class RowTree {
       top = new Node(top.keys.part(0, 1), new Object[] {top}, false).splitChild(0);
     }
     return replaced == null
-        ? new RowTree(top, size + 1, bytes + row.length)
-        : new RowTree(top, size, bytes + row.length - replaced.length);
+        ? new RowTree(top, size + 1, bytes + row.length, decoded)
+        : new RowTree(top, size, bytes + row.length - replaced.length, decoded);
   }
 
-  private static Node put(Node node, KeyOrder order, Object[] key, byte[] row) {
+  private Node put(Node node, KeyOrder order, Object[] key, byte[] row) {
     if (node.leaf) {
+      decoded.retire(node);
       int index = node.search(order, key);
       return index < 0 ? node.insert(~index, key, row) : node.replace(index, row);
     }
@@ -159,25 +195,42 @@ public final class RowTree {
     return entries;
   }
 
-  /** Adds the first rows of a range, up to a limit. */
-  void collect(KeyRange range, int limit, List<byte[]> out) {
-    collect(root, range, limit, out);
+  /** Takes consecutive rows of a leaf, and says whether it wants more. */
+  interface Visitor {
+    boolean visit(Node leaf, int start, int end);
   }
 
-  private static boolean collect(Node node, KeyRange range, int limit, List<byte[]> out) {
+  /** Adds the first rows of a range, up to a limit. */
+  void collect(KeyRange range, int limit, List<byte[]> out) {
+    visit(
+        range,
+        (leaf, start, end) -> {
+          for (int i = start; i < end && out.size() < limit; i++) {
+            out.add(leaf.row(i));
+          }
+          return out.size() < limit;
+        });
+  }
+
+  /** Gives the rows of a range in their order. */
+  void visit(KeyRange range, Visitor visitor) {
+    boolean _ = visit(root, range, true, visitor);
+  }
+
+  /** Only the {@code first} node of each height may have keys below the range. */
+  private static boolean visit(Node node, KeyRange range, boolean first, Visitor visitor) {
+    int count = node.entries.length;
     if (node.leaf) {
-      int count = node.entries.length;
-      int start = node.firstIn(range, 0);
+      int start = first ? node.firstIn(range, 0) : 0;
       int end =
-          KeyOrder.countWhile(
-              start, count, i -> !range.isAbove(node.keys.compare(i, range.high(), range.order())));
-      for (int i = start; i < end && out.size() < limit; i++) {
-        out.add((byte[]) node.entries[i]);
-      }
-      return end == count && out.size() < limit;
+          start == count || !node.isAbove(range, count - 1)
+              ? count
+              : KeyOrder.countWhile(start, count, i -> !node.isAbove(range, i));
+      return (start == end || visitor.visit(node, start, end)) && end == count;
     }
-    for (int i = node.firstIn(range, 1) - 1; i < node.entries.length; i++) {
-      if (!collect(node.child(i), range, limit, out)) {
+    int start = first ? node.firstIn(range, 1) - 1 : 0;
+    for (int i = start; i < count; i++) {
+      if (!visit(node.child(i), range, first && i == start, visitor)) {
         return false;
       }
     }
