@@ -2,6 +2,7 @@ package turntable.table.layer;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Scratch;
 
 /** Chunks in key order, with no key twice. The reader owns each, and may write over it. */
 public interface Cursor {
@@ -9,6 +10,12 @@ public interface Cursor {
 
   /** The next chunk, which is never empty, or null at the end. */
   @Nullable Chunk next();
+
+  /**
+   * Says that the reader is done with each chunk when it asks for the next, so that all may be made
+   * in these arrays.
+   */
+  default void lend(Scratch scratch) {}
 
   default Cursor withoutDeletes() {
     return () -> {

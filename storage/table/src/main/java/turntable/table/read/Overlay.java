@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Scratch;
 import turntable.table.format.KeyOrder;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Cursor;
@@ -67,6 +68,12 @@ public final class Overlay implements Cursor {
   boolean isClearUpTo(Object[] key) {
     Chunk over = newer.current();
     return over == null || order.compare(order.key(over, newer.row), key) > 0;
+  }
+
+  /** The older side is asked for a chunk only once all of its last has been handed on. */
+  @Override
+  public void lend(Scratch scratch) {
+    older.cursor.lend(scratch);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
@@ -59,6 +60,7 @@ public final class PageReader {
   private final int[] columns;
 
   private @Nullable Fetched fetched;
+  private Scratch scratch = Scratch.NONE;
 
   /** Unless {@code keep}, decoded pages stay out of the cache. */
   public PageReader(DataFile file, Projection projection, boolean keep) {
@@ -78,6 +80,12 @@ public final class PageReader {
       }
     }
     columns[fields.length] = index.columnOf(Schema.DELETED);
+  }
+
+  /** Makes each chunk in these arrays, over the one before. */
+  PageReader into(Scratch arrays) {
+    scratch = arrays;
+    return this;
   }
 
   /** Reads from a whole file's bytes, and never from the store. */
@@ -179,6 +187,7 @@ public final class PageReader {
 
   /** The listed rows, or without a list those from {@code first} on. */
   private Chunk chunk(PackedPage page, Need need, int first, int @Nullable [] picks, int count) {
+    scratch.reuse();
     Vector[] vectors = new Vector[fields.length];
     for (int i = 0; i < vectors.length; i++) {
       if (needs(need, i)) {
@@ -203,9 +212,10 @@ public final class PageReader {
             : ((Vector.Booleans) vector(page, deleted, first, picks, count)).values());
   }
 
-  private static Vector vector(
-      PackedPage page, int column, int first, int @Nullable [] picks, int count) {
-    return picks == null ? page.slice(column, first, count) : page.gather(column, picks, count);
+  private Vector vector(PackedPage page, int column, int first, int @Nullable [] picks, int count) {
+    return picks == null
+        ? page.slice(column, first, count, scratch)
+        : page.gather(column, picks, count);
   }
 
   private PackedPage cached(int page) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Scratch;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
 import turntable.table.format.FileIndex;
@@ -52,6 +53,7 @@ final class RunCursor implements Cursor {
   private @Nullable OpenFile file;
   private @Nullable ReadAhead ahead;
   private int pagesInARow;
+  private Scratch scratch = Scratch.NONE;
 
   /** {@code layers} has the run, and then those that are older. */
   RunCursor(
@@ -75,6 +77,11 @@ final class RunCursor implements Cursor {
   /** See {@link Chunk#keysAfter}. */
   void leaveOutKeysWhere(Predicate<Object[]> needsNoKeys) {
     this.needsNoKeys = needsNoKeys;
+  }
+
+  @Override
+  public void lend(Scratch arrays) {
+    scratch = arrays;
   }
 
   @Override
@@ -150,7 +157,7 @@ final class RunCursor implements Cursor {
       this.lastKey = lastKey;
       this.mayMatch = mayMatch;
       data = store.open(segment);
-      reader = new PageReader(data, projection, keep);
+      reader = new PageReader(data, projection, keep).into(scratch);
       endPage = data.endPage(wanted.hull());
       page = data.firstPage(wanted.first(), 0);
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Scratch;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.ChunkBuilder;
 import turntable.table.layer.Contents;
@@ -27,7 +28,10 @@ final class SnapshotScan implements BatchStream {
   private final KeyRanges ranges;
   private final Pruner pruner;
 
-  private @Nullable Chunk last;
+  /** What has yet to be returned; null if nothing is left. */
+  private @Nullable KeyRanges rest;
+
+  private Scratch scratch = Scratch.NONE;
   private boolean ended;
   private Cursor cursor = Cursor.EMPTY;
   private @Nullable Contents cursorContents;
@@ -37,7 +41,16 @@ final class SnapshotScan implements BatchStream {
     this.staged = staged;
     this.reader = reader;
     this.ranges = ranges;
+    this.rest = ranges;
     this.pruner = pruner;
+  }
+
+  /** The chunks of several ranges are kept until they fill a batch. */
+  @Override
+  public void lend() {
+    if (ranges.isOneRange() && !ranges.first().isOneKey()) {
+      scratch = Scratch.take();
+    }
   }
 
   @Override
@@ -70,32 +83,31 @@ final class SnapshotScan implements BatchStream {
   @SuppressWarnings("ReferenceEquality") // Contents are replaced whole, and comparing them is dear.
   private @Nullable Chunk advance(Contents contents) {
     if (cursorContents != contents) {
-      KeyRanges rest = rest();
-      cursor =
+      Cursor merged =
           rest == null
               ? Cursor.EMPTY
-              : reader
-                  .merge(staged.over(contents), rest, pruner, !ranges.isOneRange())
-                  .withoutDeletes();
+              : reader.merge(staged.over(contents), rest, pruner, !ranges.isOneRange());
+      merged.lend(scratch);
+      cursor = merged.withoutDeletes();
     }
     // A cursor that throws is not used again.
     cursorContents = null;
-    last = cursor.next();
+    Chunk chunk = cursor.next();
     cursorContents = contents;
-    ended = last == null;
-    if (ended) {
+    if (chunk == null) {
+      ended = true;
       cursor = Cursor.EMPTY;
+      scratch.giveBack();
+    } else {
+      rest = after(chunk);
     }
-    return last;
+    return chunk;
   }
 
-  private @Nullable KeyRanges rest() {
-    if (last == null) {
-      return ranges;
-    }
-    KeyRange after = last.keysAfter();
-    return after != null
-        ? ranges.from(after.low(), after.lowIncluded())
-        : ranges.from(reader.projection().order().key(last, last.size() - 1), false);
+  private @Nullable KeyRanges after(Chunk chunk) {
+    KeyRange keys = chunk.keysAfter();
+    return keys != null
+        ? ranges.from(keys.low(), keys.lowIncluded())
+        : ranges.from(reader.projection().order().key(chunk, chunk.size() - 1), false);
   }
 }
