@@ -249,6 +249,11 @@ public final class EagerThreads {
     }
   }
 
+  /** Completes once the pool for short work has got through a queue as long as its present one. */
+  public static CompletableFuture<?> poolPassed() {
+    return POOL.passed();
+  }
+
   /** From its next turn on, this thread runs where no short request waits behind it. */
   public static void leaveForLongWork() {
     if (OWN.isBound()) {

@@ -127,6 +127,16 @@ final class Workers implements Executor {
         });
   }
 
+  /**
+   * Completes once as many turns have begun as wait now. A turn of the caller's own would not show
+   * that, since it gets its fair place before those of a busy role.
+   */
+  CompletableFuture<?> passed() {
+    CompletableFuture<?> passed = CompletableFuture.runAsync(() -> {}, pool);
+    watchIfNeeded();
+    return passed;
+  }
+
   boolean hasQueue() {
     return !pool.getQueue().isEmpty();
   }

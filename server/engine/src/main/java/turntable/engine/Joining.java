@@ -97,10 +97,7 @@ public final class Joining {
       long start = System.nanoTime();
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
       long sent = System.nanoTime();
-      CompletableFuture.allOf(
-              loops.passed(),
-              CompletableFuture.runAsync(EagerThreads::giveWay, EagerThreads::start))
-          .join();
+      CompletableFuture.allOf(loops.passed(), EagerThreads.poolPassed()).join();
       long now = System.nanoTime();
       alone = peers().isEmpty() ? alone : Deadline.after(PEER_AWAITED);
       int had = waves.share();

@@ -2,10 +2,12 @@ package turntable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -15,8 +17,12 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.LoopQueues;
 import turntable.net.Network;
+import turntable.net.Priority;
+import turntable.net.Share;
 
 class JoiningTest {
   private final Network network = Network.listen(new Address("127.0.0.1", 0), new byte[32]);
@@ -48,6 +54,38 @@ class JoiningTest {
 
     assertThat(shares.poll()).isZero();
     assertThat(shares.poll(1, TimeUnit.MINUTES)).isEqualTo(1);
+  }
+
+  /** The pool is fair among roles, so a task of the node's own would pass their queue. */
+  @Test
+  void aNodeWhoseClientsQueueForThreadsGivesTablesBack() throws InterruptedException {
+    joinBeside(CompletableFuture::new);
+    assertThat(shares.poll()).isZero();
+    assertThat(shares.poll(1, TimeUnit.MINUTES)).isEqualTo(1);
+
+    AtomicBoolean over = new AtomicBoolean();
+    for (int i = 0; i < 200 * Runtime.getRuntime().availableProcessors(); i++) {
+      EagerThreads.unstarted("client", () -> work(over), null, false, new Share(Priority.NORMAL, 7))
+          .start();
+    }
+    try {
+      Integer share = 1;
+      while (Integer.valueOf(1).equals(share)) {
+        share = shares.poll(1, TimeUnit.MINUTES);
+      }
+      assertThat(share).isZero();
+    } finally {
+      over.set(true);
+    }
+  }
+
+  private static void work(AtomicBoolean over) {
+    while (!over.get()) {
+      for (Deadline turn = Deadline.after(Duration.ofMillis(1)); !turn.passed(); ) {
+        Thread.onSpinWait();
+      }
+      EagerThreads.giveWay();
+    }
   }
 
   @Test
