@@ -122,10 +122,14 @@ final class Cluster {
 
   /** Starts one more node of an engine. */
   void join(Role role) {
-    int count = (int) boxes.stream().filter(box -> box.role == role).count();
+    int last =
+        boxes.stream()
+            .filter(box -> box.role == role)
+            .mapToInt(box -> box.address.port())
+            .max()
+            .orElse(0);
     boxes.add(
-        new Box(
-            addresses(role, count + 1).getLast(), role, world, threads, wires, this::runEngine));
+        new Box(new Address(role.name(), last + 1), role, world, threads, wires, this::runEngine));
     boxes.getLast().startIfDown();
   }
 

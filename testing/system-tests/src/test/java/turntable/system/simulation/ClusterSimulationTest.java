@@ -93,6 +93,19 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void lastingFailuresNeedNoPerson() throws Exception {
+    long count = Long.getLong("simulation.count", 6);
+    List<String> report =
+        simulate(UnattendedSeeds.class, Long.getLong("simulation.first", 0), count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
+    if (count >= 6) {
+      assertThat(report.getFirst())
+          .contains("together=", "apart=", "DEAD_MEMBERS=", "RESTARTED_ZONE=", "SLOW_DISKS=");
+    }
+  }
+
+  @Test
   void promisesHoldForViewsPartitionsIndexesAndMerge() throws Exception {
     long count = Long.getLong("simulation.count", 20);
     List<String> report = simulate(ParcelSeeds.class, Long.getLong("simulation.first", 0), count);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import turntable.bench.faults.history.Event;
 import turntable.bench.faults.work.Parcels;
 import turntable.catalog.api.Member.Role;
 import turntable.catalog.simulation.World;
+import turntable.net.TimeLimits;
 
 /**
  * One seeded run of a whole cluster: tables are made, clients work through faults, and once all is
@@ -178,6 +180,45 @@ final class Run {
         new Mischief(world, cluster, run.journal).rage();
       }
     });
+  }
+
+  /** Work through lasting failures, after which the cluster must serve with nobody's help. */
+  static Report unattended(long seed) {
+    World world = new World(seed);
+    Run run =
+        new Run(
+            world,
+            Weather.mild(world),
+            new Cluster.Shape(false, world.oneIn(4), false, Duration.ofMinutes(1)),
+            List.of(
+                Script.Kind.APPEND,
+                Script.Kind.READ,
+                Script.Kind.PAYMENT,
+                Script.Kind.LOCK_THEN_WRITE,
+                Script.Kind.FLIP),
+            300);
+    return run.run((_, cluster) -> {
+      new UnattendedSeeds(world, cluster, run.journal).strike();
+      run.requireService();
+    });
+  }
+
+  /** Unlike {@link #await}, it starts no node. */
+  private void requireService() {
+    AtomicBoolean served = new AtomicBoolean();
+    cluster.visit(
+        "latecomer",
+        client -> {
+          books.exercise(client);
+          served.set(true);
+        });
+    long end = world.now() + TimeLimits.PROMISED.toNanos();
+    while (!served.get() && world.now() < end) {
+      world.runFor(STEP);
+    }
+    if (!served.get()) {
+      journal.trouble("no service without a person; catalog: " + cluster.members.values());
+    }
   }
 
   /** Short work that never pauses, on a cluster with no troubles of its own. */
