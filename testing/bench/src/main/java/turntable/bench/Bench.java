@@ -45,8 +45,6 @@ public final class Bench {
   /** It keeps a lane about half busy. */
   private static final double RATE_PER_LANE = 5_000;
 
-  private static final double RATE_PER_RAW_LANE = 8_000;
-
   private static final long FLIP_WINDOW_MICROS = 1_000_000;
   private static final int SETTLE_SECONDS = 5;
   private static final double KEEPING_UP = 0.95;
@@ -455,12 +453,14 @@ public final class Bench {
 
   /** TLS about doubles what a statement costs its lane. */
   private long laneCount() {
-    double most =
-        options.rate * (options.overload > 0 ? 2.0 : 1) * (endpoint.tls().isEmpty() ? 1 : 2);
-    return options.rate <= HIGH_RATE && !sendsRaw()
+    double highest =
+        options.furtherRates.stream()
+            .mapToDouble(rate -> rate)
+            .reduce(options.rate * (options.overload > 0 ? 2.0 : 1), Math::max);
+    return highest <= HIGH_RATE && !sendsRaw()
         ? 0
         : Math.min(
-            (long) Math.ceil(most / (sendsRaw() ? RATE_PER_RAW_LANE : RATE_PER_LANE)),
+            (long) Math.ceil(highest * (endpoint.tls().isEmpty() ? 1 : 2) / RATE_PER_LANE),
             Runtime.getRuntime().availableProcessors());
   }
 }
