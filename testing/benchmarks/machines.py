@@ -42,10 +42,9 @@ def nodes_of(machines):
 
 def main(machines):
     nodes = list(nodes_of(machines))
-    # The generators list every proxy, so there is no load balancer.
-    first_proxy = next(node for node in nodes if node["role"] == "proxy")
     cluster = {"format": 1, "database": "ledger", "administrator": "admin", "console_port": 8080}
-    cluster |= {"endpoint_host": first_proxy["host"], "endpoint_port": SQL_PORT, "nodes": nodes}
+    # Each generator's machine runs a load balancer of its own.
+    cluster |= {"endpoint_host": "localhost", "endpoint_port": SQL_PORT, "nodes": nodes}
     json.dump(cluster, sys.stdout, indent=1)
 
 

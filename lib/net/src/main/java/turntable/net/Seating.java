@@ -25,7 +25,7 @@ public final class Seating {
    */
   private static final long ROUND_NANOS = Long.getLong("turntable.roundMicros", 1_000) * 1_000;
 
-  private static final int MAX_STRETCH = 2;
+  private static final int MAX_STRETCH = 4;
   private static final long PATIENT_NANOS = 10_000_000;
   private static final long WINDOW_NANOS = 50_000_000;
 

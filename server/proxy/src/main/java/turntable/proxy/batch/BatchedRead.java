@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -45,7 +46,7 @@ final class BatchedRead extends BatchedStatement {
   /** About its key, or zero. */
   private long question;
 
-  /** Null unless it has waited long for its engine. */
+  /** Null while no read is slow. */
   private SlowReads.@Nullable Place slow;
 
   /** Throws unless it may run in a batch. */
@@ -82,8 +83,26 @@ final class BatchedRead extends BatchedStatement {
     if (!dependsOnlyOnRows() || (cacheKey != null && services.results().mayHave(cacheKey))) {
       return null;
     }
+    return choice.slots()[0].early.worthTrying() ? likelyTarget() : null;
+  }
+
+  /** By the tables' heads as they were last seen. */
+  private @Nullable Target likelyTarget() {
     TableHead largest = largest(table -> table.seen);
-    return largest != null && choice.slots()[0].early.worthTrying() ? targetFor(largest) : null;
+    return largest == null ? null : targetFor(largest);
+  }
+
+  @Override
+  @Nullable CompletionStage<?> queueBehindItsLike() {
+    Target likely = slow == null ? likelyTarget() : null;
+    return likely == null ? null : placeAt(likely).turn();
+  }
+
+  private SlowReads.Place placeAt(Target at) {
+    if (slow == null) {
+      slow = desk.batches.links.slowReads(at.node()).arrive(session.share(), at.shipment().hash());
+    }
+    return slow;
   }
 
   /** What an early read asks its read point about its one row, or zero. */
@@ -111,12 +130,6 @@ final class BatchedRead extends BatchedStatement {
     Engine engine = engineFor(largest);
     Shipment shipment = engine == Engine.A ? inZone.forA() : inZone.forB();
     Member node = desk.batches.links.reader(engine, largest.id());
-    if (shipment != null
-        && node != null
-        && desk.batches.links.slowReads(node).hasSlowRuns(session.share(), shipment.hash())) {
-      // The general path can wait for a turn.
-      throw new MissedException(Miss.TROUBLE);
-    }
     return shipment != null
             && node != null
             && shipment.isCachedOn(node)
@@ -230,13 +243,8 @@ final class BatchedRead extends BatchedStatement {
   /** Its like then wait in the proxy. */
   @Override
   void noteSlow() {
-    if (slow == null && target != null && early == null) {
-      slow =
-          desk.batches
-              .links
-              .slowReads(target.node())
-              .arrive(session.share(), target.shipment().hash());
-      slow.noteSlow();
+    if (target != null && early == null) {
+      placeAt(target).noteSlow();
     }
   }
 

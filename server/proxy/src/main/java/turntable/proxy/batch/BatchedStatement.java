@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +195,15 @@ abstract sealed class BatchedStatement permits BatchedRead {
       run = new DriftGuard.Run(plan().statement(), invocation, requireNonNull(point));
     }
     return run;
+  }
+
+  /** While some reads are slow: the turn that it must wait for, if any. */
+  @Nullable CompletionStage<?> queueBehindItsLike() {
+    return null;
+  }
+
+  final long nanosAt(long now) {
+    return now - startedAt;
   }
 
   /** For one that has been under way for a while. */

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Strand;
+import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.fleet.BatchExchange;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.read.BatchLinks;
@@ -23,6 +25,9 @@ import turntable.proxy.session.Session;
 final class Round {
   /** The general path knows what to do about a catalog or a store that takes longer. */
   private static final long LONGEST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** After this a statement is refused, while it would still have had time for its work. */
+  private static final long LONGEST_QUEUED_NANOS = TimeLimits.MEMORY.toNanos();
 
   /** Statements that have begun together. */
   private record Group(List<BatchedStatement> statements, long since) {}
@@ -78,6 +83,9 @@ final class Round {
     List<BatchedStatement> statements = admitted;
     admitted = new ArrayList<>();
     statements.removeIf(statement -> statement.hasEnded);
+    if (links.anyReadIsSlow()) {
+      statements.removeIf(this::waitsForItsLike);
+    }
     if (!statements.isEmpty()) {
       start(statements);
     }
@@ -153,6 +161,25 @@ final class Round {
     }
   }
 
+  /** It waits here, since the general path would make an overload dearer. */
+  private boolean waitsForItsLike(BatchedStatement statement) {
+    CompletionStage<?> turn = statement.queueBehindItsLike();
+    if (turn == null) {
+      return false;
+    }
+    queued.add(statement);
+    keepTicking();
+    var _ =
+        turn.thenRunAsync(
+            () -> {
+              queued.remove(statement);
+              admitted.add(statement);
+              askForRound();
+            },
+            strand);
+    return true;
+  }
+
   private void start(List<BatchedStatement> statements) {
     boolean mayStartEarly = links.mayStartEarly(strand);
     LongSet asked = new LongLinkedOpenHashSet(statements.size());
@@ -216,7 +243,12 @@ final class Round {
   private void tick() {
     long now = System.nanoTime();
     exchanges.removeIf(BatchExchange::tend);
-    queued.removeIf(statement -> endsFor(statement, now, false));
+    queued.removeIf(statement -> {
+      if (!statement.hasEnded && statement.nanosAt(now) > LONGEST_QUEUED_NANOS) {
+        statement.giveBack(Miss.TROUBLE, true);
+      }
+      return endsFor(statement, now, false);
+    });
     groups.removeIf(group -> {
       group
           .statements()

@@ -36,6 +36,9 @@ final class Rounds {
   /** Without pacing, how long the first witnesses get before the others are asked too. */
   private static final Duration HEAD_START = Duration.ofMillis(1);
 
+  /** A busy loop may take this long to look at an answer that has come. */
+  private static final Duration BUSY_HEAD_START = Duration.ofMillis(5);
+
   /** How long all are asked at once after that has happened, as it always does between zones. */
   private static final Duration WARY = Duration.ofMillis(500);
 
@@ -114,14 +117,16 @@ final class Rounds {
       usualGapNanos += (Math.clamp(now - lastBegan, 0, 4 * BUSY_NANOS) - usualGapNanos) / 16;
       boolean few =
           loop != null
-              ? usualGapNanos < BUSY_NANOS
+              ? loop.isBusy()
+                  || usualGapNanos < BUSY_NANOS
                   || waryUntil == null
                   || link.scheduler().passed(waryUntil)
               : slot > 0 && now - lastBegan < CLOSE_NANOS + slot;
       count = few ? round.missing() : round.unasked.size();
       lastBegan = now;
       if (count < round.unasked.size() && loop != null) {
-        loop.unlessDoneWithin(HEAD_START, round.result, () -> askTheRest(round));
+        loop.unlessDoneWithin(
+            loop.isBusy() ? BUSY_HEAD_START : HEAD_START, round.result, () -> askTheRest(round));
       } else if (count < round.unasked.size() && !sweeping) {
         sweeping = true;
         link.scheduler().schedule(this::sweep, SWEEP);

@@ -31,8 +31,9 @@ class CrowdOfReadsTest {
 
   private static final String REPORT = "SELECT sum(n) FROM t";
 
-  private final CompletableFuture<Boolean> engineFree = new CompletableFuture<>();
+  private volatile CompletableFuture<Boolean> engineFree = new CompletableFuture<>();
   private final AtomicInteger held = new AtomicInteger();
+  private final AtomicInteger heldAlone = new AtomicInteger();
   private final List<Client> clients = new ArrayList<>();
   private volatile boolean holding;
 
@@ -49,6 +50,7 @@ class CrowdOfReadsTest {
             };
         if (holding && reads > 0) {
           held.addAndGet(reads);
+          heldAlone.addAndGet(request instanceof Request ? 1 : 0);
           return engineFree.thenCompose(_ -> network.call(to, method, request, deadline));
         }
         return network.call(to, method, request, deadline);
@@ -81,6 +83,41 @@ class CrowdOfReadsTest {
         client.close();
       }
     }
+  }
+
+  @Test
+  void aCrowdThatWaitsStaysInBatches(@TempDir Path root) throws Exception {
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(
+            root, (name, network) -> name.equals("proxy-1") ? slowed(network) : network)) {
+      connect(cluster).must("CREATE TABLE t (n int)", "INSERT INTO t VALUES (3), (4)");
+      for (int i = 1; i < CROWD; i++) {
+        connect(cluster).must(REPORT);
+      }
+      holding = true;
+      // The first crowd spills over to the other node, which has yet to be sent the plan.
+      holdUpACrowd();
+      held.set(0);
+      heldAlone.set(0);
+      holdUpACrowd();
+      assertThat(held).hasValueGreaterThanOrEqualTo(CROWD);
+      assertThat(heldAlone).hasValue(0);
+      for (Client client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  private void holdUpACrowd() throws InterruptedException {
+    engineFree = new CompletableFuture<>();
+    List<CompletableFuture<String>> answers = new ArrayList<>();
+    for (Client client : clients) {
+      answers.add(client.start(REPORT));
+      Thread.sleep(2);
+    }
+    assertThat(held).as("the others wait in the proxy").hasValueLessThan(CROWD);
+    engineFree.complete(true);
+    assertThat(answers).map(CompletableFuture::join).containsOnly("7");
   }
 
   private Client connect(EmbeddedCluster cluster) throws SQLException {

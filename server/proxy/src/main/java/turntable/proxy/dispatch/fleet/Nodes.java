@@ -133,6 +133,15 @@ public final class Nodes {
     return health(node).slowReads;
   }
 
+  public boolean anyReadIsSlow() {
+    for (Health each : health.values()) {
+      if (each.slowReads.hasLines()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Health health(Member node) {
     return health.computeIfAbsent(node.address(), _ -> new Health());
   }

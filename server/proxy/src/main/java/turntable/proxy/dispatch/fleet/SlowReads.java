@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.PlanHash;
@@ -57,14 +58,14 @@ public final class SlowReads {
   /** The place must be left. A read that has been sent already need not await it. */
   public Place arrive(Share share, PlanHash plan) {
     Place place = new Place(new Kind(share, plan));
-    if (hasSlowRuns(share, plan)) {
+    if (hasLines() && lines.containsKey(place.kind)) {
       queueIfFull(place);
     }
     return place;
   }
 
-  public boolean hasSlowRuns(Share share, PlanHash plan) {
-    return !lines.isEmpty() && lines.containsKey(new Kind(share, plan));
+  boolean hasLines() {
+    return !lines.isEmpty();
   }
 
   private synchronized void queueIfFull(Place place) {
@@ -129,6 +130,11 @@ public final class SlowReads {
 
     public boolean mustWait() {
       return turn != null && !turn.isDone();
+    }
+
+    /** For a read that has no thread to wait on. Null if it was let in at once. */
+    public @Nullable CompletionStage<?> turn() {
+      return turn;
     }
 
     /** Throws if the read is cancelled, or its turn does not come in time. */

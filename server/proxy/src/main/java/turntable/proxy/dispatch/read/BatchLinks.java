@@ -50,6 +50,10 @@ public final class BatchLinks {
     return links.nodes().reader(engine, tableId, List.of());
   }
 
+  public boolean anyReadIsSlow() {
+    return links.nodes().anyReadIsSlow();
+  }
+
   public SlowReads slowReads(Member node) {
     return links.nodes().slowReads(node);
   }
