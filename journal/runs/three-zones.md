@@ -69,3 +69,13 @@ Statements that had been sent to the lost proxies waited up to 28 s for TCP to g
 
 At 250,000/s the busiest row gets about 45 transfers a second that go statement by statement, or 30 with all the rows. Each holds it for about five trips with its client's, so the round trip must stay near 4 ms.
 On these machines that means at most 7,000 statements/s for each proxy: 36 proxies, about 15 engine machines and 24 generators, or 640 cores. The write p99 is then still likely to be that row's queue.
+
+## The questions for a third run
+
+Reads now go in batches, and untidy payments are in the mix. One machine cannot say:
+
+6. On the same 120 cores, what do batches gain when packets are the limit? We predict 45,000/s at the waits that 30,000/s had.
+7. What gives out first now: a proxy's packets, the busiest row, or the generators?
+8. With a load balancer beside each generator, how long do a lost zone's clients wait?
+
+It takes 120 cores, and 48 for six generators.
