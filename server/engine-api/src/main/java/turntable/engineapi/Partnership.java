@@ -3,6 +3,7 @@ package turntable.engineapi;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
@@ -79,7 +80,13 @@ public final class Partnership {
     private static final Codec<Influence> CODEC = Codec.tagged(Influence.class);
 
     public boolean isSameAs(Influence other) {
-      return equals(other) || Arrays.equals(CODEC.toBytes(this), CODEC.toBytes(other));
+      return left.size() == other.left.size()
+          && IntStream.range(0, left.size()).allMatch(i -> left.get(i).isSameAs(other.left.get(i)))
+          && Arrays.equals(encodeRest(), other.encodeRest());
+    }
+
+    private byte[] encodeRest() {
+      return CODEC.toBytes(new Influence(stop, asked, told, passed, List.of()));
     }
   }
 
@@ -108,7 +115,14 @@ public final class Partnership {
   public record Passed(int step, byte[] rows) {}
 
   /** Where a step of a function leads, and the values of the variables that it sets. */
-  public record Left(int step, int leap, List<Integer> variables, byte[] values) {}
+  public record Left(int step, int leap, List<Integer> variables, byte[] values) {
+    boolean isSameAs(Left other) {
+      return step == other.step
+          && leap == other.leap
+          && variables.equals(other.variables)
+          && Arrays.equals(values, other.values);
+    }
+  }
 
   /** What a step gave its client, if anything, and the last values that it drew. */
   public record Output(int step, Piece.@Nullable Answer answer, List<Reply.LastValue> drawn) {}

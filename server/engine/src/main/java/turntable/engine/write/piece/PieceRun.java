@@ -2,13 +2,10 @@ package turntable.engine.write.piece;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.LongArraySet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -19,10 +16,8 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
-import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
 import turntable.engine.run.Speculation;
-import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.table.TableWriter;
@@ -37,9 +32,6 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.IndexOffer;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.BatchStream;
-import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Effort;
@@ -47,7 +39,6 @@ import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SequenceRef;
-import turntable.sql.type.SqlType;
 import turntable.table.Row;
 
 /**
@@ -63,19 +54,13 @@ final class PieceRun implements Speculation {
   private final Serials serials;
   private final Counterpart other;
   private final RunTables tables;
-  private final List<Row> written = new ArrayList<>();
   private final Children children;
-  private final List<Output> outputs = new ArrayList<>();
   private final PassedRows passed = new PassedRows();
   private final CallState call = new CallState();
-  private final long firstStamp;
-  private final LongSet stamps = new LongArraySet();
+  private final OwnSteps own;
 
   /** That of the step that is being computed. */
   private StepMemo memo = new StepMemo(Map.of(), List.of());
-
-  /** The last step that has run here. */
-  private int lastRun = -1;
 
   /** Whether it has guessed the result of a step, and so must run again. */
   private boolean provisional;
@@ -105,8 +90,12 @@ final class PieceRun implements Speculation {
     this.other = new Counterpart(theirs);
     this.tables = new RunTables(arrival, loan);
     this.children = new Children(arrival, tables, other);
-    this.firstStamp = services.ids().range(steps.size());
+    this.own = new OwnSteps(this, tables, other, children, call, passed);
     run();
+  }
+
+  Services services() {
+    return services;
   }
 
   Arrival arrival() {
@@ -132,7 +121,7 @@ final class PieceRun implements Speculation {
 
   /** Tells the stamps of its rows. */
   LongPredicate stamps() {
-    return stamps::contains;
+    return own::hasWritten;
   }
 
   /** An error counts only if the other writer could do its part of that step. */
@@ -199,7 +188,7 @@ final class PieceRun implements Speculation {
         hasAnswers()
             ? List.of()
             : tables.wanted().stream().map(each -> each.need().at(each.position())).toList();
-    return new Account(influence(), outputs, isInDoubt(), writes(), locks, seal);
+    return new Account(influence(), own.outputs(), isInDoubt(), writes(), locks, seal);
   }
 
   /** For one that ended at a lock: both writers' locks in the client's order, and that one last. */
@@ -237,7 +226,7 @@ final class PieceRun implements Speculation {
 
   /** What its client is to be told, from the steps of both writers. */
   Reply.Ran answers() {
-    List<Output> all = new ArrayList<>(outputs);
+    List<Output> all = new ArrayList<>(own.outputs());
     all.addAll(theirs().outputs());
     all.sort(Comparator.comparingInt(Output::step));
     List<Piece.Answer> answers = new ArrayList<>(all.size());
@@ -302,7 +291,8 @@ final class PieceRun implements Speculation {
       int index = i;
       if (steps.get(i).passing() != null
           && (!arrival.isHere(steps.get(i).atPartner())
-              || outputs.stream().anyMatch(it -> it.step() == index && !it.drawn().isEmpty()))) {
+              || own.outputs().stream()
+                  .anyMatch(it -> it.step() == index && !it.drawn().isEmpty()))) {
         return true;
       }
     }
@@ -334,7 +324,7 @@ final class PieceRun implements Speculation {
           throw new SqlException(SqlState.FOREIGN_KEY_VIOLATION, "a parent is missing");
         }
         passed.clear();
-        if (lastRun == index) {
+        if (own.last() == index) {
           call.throwIfExited();
         }
       }
@@ -346,7 +336,8 @@ final class PieceRun implements Speculation {
       if (!arrival.isHere(steps.get(index).atPartner())) {
         standBy(index);
       } else if (flow == null || call.knowsInputsOf(flow)) {
-        runStep(index);
+        drawn = List.of();
+        own.run(index);
       } else {
         provisional = true;
         call.guess(flow);
@@ -377,48 +368,14 @@ final class PieceRun implements Speculation {
     }
   }
 
-  private void runStep(int index) {
-    Piece.Step step = steps.get(index);
-    Execution execution = arrival.step(index);
-    lastRun = index;
-    Flow shared = arrival.piece().partner() == null ? null : step.flow();
-    List<@Nullable Object> before = shared == null ? List.of() : call.ofStage(step);
-    StagedWrite staged = call.stageOf(step);
-    drawn = List.of();
-    Piece.Answer answer = null;
-    try {
-      answer =
-          switch (execution.statement().program()) {
-            case Program.Read<PlannedQuery> read -> {
-              StepResult result = resultOf(index, bound -> read(bound, read.query()));
-              yield answer(execution, 0, result.rows(), read.query());
-            }
-            case Program.Write<PlannedQuery> program when staged != null ->
-                runStage(step, staged, execution, program);
-            case Program.Write<PlannedQuery> program -> {
-              StepWrite write = write(step, execution, program, StepWrite.Proposer.WHOLE_STATEMENT);
-              children.note(execution.relation(program.target()).id(), step.checks(), write.keys());
-              yield answer(execution, write.count(), write.returned(), program.returning());
-            }
-          };
-    } finally {
-      outputs.add(new Output(index, answer, drawn));
-    }
-    if (shared != null) {
-      tell(shared, call.setBy(shared, before));
-    }
+  /** The last values that the present step has drawn. */
+  List<Reply.LastValue> drawn() {
+    return drawn;
   }
 
-  /** Whatever the leader tells takes another turn, so it keeps what the partner does not need. */
-  private void tell(Flow flow, List<Integer> set) {
-    List<Integer> needed = arrival.isAtPartner() ? set : arrival.readAtPartner(position / 2, set);
-    if (arrival.isAtPartner() || !needed.isEmpty() || !call.isAsGuessed(flow)) {
-      other.tell(call.left(needed));
-    }
-  }
-
-  private StepResult resultOf(int index, Function<Execution, StepResult> compute) {
-    Map<Integer, ?> parameters = parametersOf(steps.get(index));
+  /** Computes the present step, unless an earlier run's result still holds. */
+  StepResult resultOf(Map<Integer, ?> parameters, Function<Execution, StepResult> compute) {
+    int index = position / 2;
     memo = new StepMemo(parameters, call.ofStage(steps.get(index)));
     StepMemo last = arrival.memo(index);
     if (last != null) {
@@ -438,150 +395,8 @@ final class PieceRun implements Speculation {
     return result;
   }
 
-  private static StepResult read(Execution execution, PlannedQuery query) {
-    try (BatchStream rows = execution.open(query)) {
-      return new StepResult(Batches.drain(rows), null, 0, Map.of());
-    }
-  }
-
-  private Piece.@Nullable Answer runStage(
-      Piece.Step step,
-      StagedWrite staged,
-      Execution execution,
-      Program.Write<PlannedQuery> program) {
-    Flow flow = requireNonNull(step.flow());
-    switch (staged.stage().kind()) {
-      case PROPOSE -> {
-        var _ = write(step, execution, program, (run, rows, _) -> staged.proposeAll(run, rows));
-        call.goOn(flow, staged.holds());
-      }
-      case WRITE ->
-          call.goOn(flow, staged.note(write(step, execution, program, staged::proposeOne)));
-      case CHECK_KEYS -> {
-        PieceTable table = tables.get(execution.relation(program.target()).id());
-        children.note(
-            table.writer().tableId(),
-            step.checks(),
-            staged.keys(table.writer().layout(), table::find));
-        call.goOn(flow, true);
-      }
-      case TEST -> call.goOn(flow, staged.holds());
-      case END -> {
-        PlannedQuery returning = program.returning();
-        return answer(execution, staged.count(), staged.returned(returning), returning);
-      }
-    }
-    return null;
-  }
-
-  /** Those that earlier steps give. */
-  private Map<Integer, ?> parametersOf(Piece.Step step) {
-    Flow flow = step.flow();
-    if (step.lastValues().isEmpty() && flow == null) {
-      return passed.parameters();
-    }
-    if (arrival.piece().partner() != null
-        && step.lastValues().containsValue(Piece.Step.ANY_SEQUENCE)) {
-      throw new AgainException(Reply.Why.WOULD_WAIT);
-    }
-    Map<Integer, @Nullable Object> all = new HashMap<>(passed.parameters());
-    if (flow != null) {
-      call.addInputs(flow, all);
-    }
-    step.lastValues()
-        .forEach((parameter, sequence) ->
-            all.put(
-                parameter,
-                outputs.reversed().stream()
-                    .flatMap(output -> output.drawn().reversed().stream())
-                    .filter(last ->
-                        sequence == Piece.Step.ANY_SEQUENCE || sequence == last.sequenceId())
-                    .findFirst()
-                    .orElseThrow(() -> new AgainException(Reply.Why.WOULD_WAIT))
-                    .value()));
-    return all;
-  }
-
-  /** Null if the rows are only for later steps. */
-  private Piece.@Nullable Answer answer(
-      Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
-    Flow flow = steps.get(position / 2).flow();
-    if (flow != null) {
-      try {
-        call.leave(flow, count, Batches.rows(Batches.stream(rows)), execution.session());
-      } catch (SqlException error) {
-        // PostgreSQL checks the statement's foreign keys before it assigns its results.
-        throw children.hasUnchecked() ? refusal() : error;
-      }
-      if (flow.use() != Flow.Use.ANSWER) {
-        return null;
-      }
-    }
-    List<SqlType> types = query == null ? List.of() : query.types();
-    Piece.Passing passing = steps.get(position / 2).passing();
-    boolean shown = !rows.isEmpty();
-    if (passing != null) {
-      List<@Nullable Object[]> values = Batches.rows(Batches.stream(rows));
-      passed.add(passing, values);
-      if (arrival.piece().partner() != null && passing.feeds() >= 0) {
-        other.pass(position / 2, values);
-      }
-      if (passing.feeds() >= 0) {
-        return null;
-      }
-      if (passing.touches() >= 0) {
-        shown &= passing.width() > 0;
-        types = types.subList(0, passing.width());
-      }
-    }
-    return new Piece.Answer(
-        count, shown ? execution.answer(Batches.stream(rows), types) : Reply.Rows.NONE);
-  }
-
-  private StepWrite write(
-      Piece.Step step,
-      Execution execution,
-      Program.Write<PlannedQuery> program,
-      StepWrite.Proposer proposer) {
-    int index = position / 2;
-    PieceTable table = tables.get(execution.relation(program.target()).id());
-    tables.lock(
-        position,
-        table,
-        null,
-        program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
-    StepResult result = resultOf(index, bound -> compute(step, bound, table, proposer));
-    call.setAll(result.variables());
-    StepWrite write = requireNonNull(result.write());
-    stamps.add(result.stamp());
-    written.addAll(write.effect().rows());
-    if (!Changes.isSmall(written)) {
-      throw refusal();
-    }
-    write.effect().locks().forEach((key, mode) -> tables.lock(position, table, key, mode));
-    table.add(write.effect(), write.operation(), step.call().shape());
-    children.noteWritten(table.writer().tableId(), write);
-    return write;
-  }
-
-  private StepResult compute(
-      Piece.Step step, Execution execution, PieceTable table, StepWrite.Proposer proposer) {
-    long stamp = firstStamp + position / 2;
-    List<@Nullable Object> before = call.ofStage(step);
-    Program.Command command =
-        ((Program.Write<PlannedQuery>) execution.statement().program()).command();
-    long id = table.writer().tableId();
-    StepWrite write =
-        StepWrite.of(
-            services,
-            arrival.job(),
-            step,
-            execution,
-            table,
-            key -> memo.<@Nullable Row>look(this, run -> run.findForWrite(id, key, command)),
-            stamp,
-            proposer);
-    return new StepResult(write.returned(), write, stamp, call.changedSince(before));
+  @Nullable Row lookForWrite(long tableId, RowKey key, Program.Command command) {
+    return memo.<@Nullable Row>look(this, run -> run.findForWrite(tableId, key, command));
   }
 
   private @Nullable Row findForWrite(long tableId, RowKey key, Program.Command command) {
@@ -589,7 +404,7 @@ final class PieceRun implements Speculation {
     boolean mayHaveDrawn = !drawn.isEmpty();
     StagedWrite staged = call.stageOf(steps.get(position / 2));
     if (staged != null) {
-      staged.requireOlderOccupant(row != null && stamps.contains(row.stamp()) ? row : null);
+      staged.requireOlderOccupant(row != null && own.hasWritten(row.stamp()) ? row : null);
       // An earlier stage or a trigger has computed the row.
       mayHaveDrawn = command == Program.Command.INSERT;
     }

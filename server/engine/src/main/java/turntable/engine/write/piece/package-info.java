@@ -8,9 +8,10 @@
  *
  * <ul>
  *   <li>Coming in: {@code Pieces} makes each request an {@code Arrival}.
- *   <li>Running: a {@code PieceRun} is one run of one piece. It has a {@code PieceTable} for each
- *       table, over the {@code BorrowedTable} of its batch's {@code Loan}. {@code Serials} guesses
- *       its sequence values, and a {@code StepMemo} spares computing a step twice.
+ *   <li>Running: a {@code PieceRun} is one run of one piece, whose {@code OwnSteps} it computes. It
+ *       has a {@code PieceTable} for each table, over the {@code BorrowedTable} of its batch's
+ *       {@code Loan}. {@code Serials} guesses its sequence values, and a {@code StepMemo} spares
+ *       computing a step twice.
  *   <li>Committing: a {@code WholeBatch} or a {@code SlicedBatch} has the runs made, and {@code
  *       Commits} sends them, once {@code Foretelling} has given the proxies their answers.
  *   <li>Waiting: pieces that meet another's lock hold nothing, and join a {@code SharedWait}. The
