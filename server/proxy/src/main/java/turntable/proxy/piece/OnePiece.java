@@ -168,7 +168,10 @@ public final class OnePiece {
       if (attempt > 0 && longWait.passed()) {
         delivery.noteLostTurn();
       }
-      switch (new Sending(blueprint, premises, delivery, engines, undone, resend).make()) {
+      Sending sending = new Sending(blueprint, premises, delivery, engines, undone, resend);
+      switch (courier
+          .underWay()
+          .during(blueprint.contendedIds(), session::noteQueueing, sending::make)) {
         case Delivery.Answered answered -> {
           courier.noteSuited(blueprint.shape(), true);
           keep(answered, statements, blueprint, delivery);

@@ -171,7 +171,15 @@ public final class Admission {
 
     @Override
     public void leave() {
-      Ticket next = lane.passOn(this);
+      wake(lane.passOn(this));
+    }
+
+    /** For a statement that is about to stand in a long queue. It must still leave. */
+    void lapse() {
+      wake(lane.lapse(this));
+    }
+
+    private static void wake(@Nullable Ticket next) {
       if (next != null) {
         next.wake.run();
       }
@@ -227,6 +235,14 @@ public final class Admission {
         (priority == Priority.HIGH ? forHigh : forNormal).noteEnded(now - leaving.admittedAt, now);
       }
       return free(leaving) && ticking ? admitNext(now) : null;
+    }
+
+    /** Fewer places are how a higher priority holds this one back, so it then keeps its own. */
+    synchronized @Nullable Ticket lapse(Ticket early) {
+      long now = System.nanoTime();
+      return partOf(early.share.priority(), now) == 1 && free(early) && ticking
+          ? admitNext(now)
+          : null;
     }
 
     private boolean free(Ticket ticket) {

@@ -34,6 +34,13 @@ final class Inbox {
     this.session = session;
     this.connection = connection;
     this.admission = admission;
+    session.whenQueueing(this::letPlaceLapse);
+  }
+
+  private void letPlaceLapse() {
+    if (ticket instanceof Admission.Ticket own) {
+      own.lapse();
+    }
   }
 
   /** The client's next message. The wait for it is no part of any statement's time. */

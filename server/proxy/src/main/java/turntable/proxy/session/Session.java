@@ -77,6 +77,7 @@ public final class Session implements AdvisoryLocks.Holder {
   private Terms lastTerms = Terms.NONE;
 
   private long runningSince;
+  private Runnable whenQueueing = () -> {};
 
   // Other threads read these, to cancel the session or to describe it.
   private volatile @Nullable Cancellation running;
@@ -313,6 +314,15 @@ public final class Session implements AdvisoryLocks.Holder {
           new SqlException(
               SqlState.SUCCESSFUL_COMPLETION, "logged as statement " + lastTerms.trace()));
     }
+  }
+
+  public void whenQueueing(Runnable action) {
+    whenQueueing = action;
+  }
+
+  /** Says that its statement is about to wait behind many others, and not to work. */
+  public void noteQueueing() {
+    whenQueueing.run();
   }
 
   /** For work that may fall between statements, as at a Sync. */

@@ -39,7 +39,7 @@ class CarriedStateTest {
         Arguments.of(
             Session.class,
             "mailbox database processId secret settings roles drawn temporary startTime peer tracedStatements unnamedCursors query statementTime stateTime",
-            "services host client introspection transaction clock nesting notices scopeBasis scope gaveWayAt lastTerms runningSince running cursorRunning state ending event"),
+            "services host client introspection transaction clock nesting notices scopeBasis scope gaveWayAt lastTerms runningSince whenQueueing running cursorRunning state ending event"),
         Arguments.of(
             Mailbox.class,
             "since through letters",

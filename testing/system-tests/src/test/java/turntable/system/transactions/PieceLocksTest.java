@@ -94,6 +94,31 @@ class PieceLocksTest extends TappedCluster {
     }
   }
 
+  /** Places lapse after 50 ms, which the clock of this test shows exactly. */
+  @Test
+  void aRowsQueueLeavesPlacesForOtherStatements() throws SQLException {
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      crowd.add(new Client(cluster.connect("proxy-2"), schema));
+    }
+    String probe = "SELECT v FROM t WHERE id = 2";
+    two.must(PAY, PAY, probe);
+    one.must("BEGIN", ADD);
+    List<CompletableFuture<String>> answers =
+        crowd.stream().map(client -> client.start(PAY)).toList();
+    one.must("SELECT pg_sleep(0.005)");
+    CompletableFuture<String> other = two.start(probe);
+    one.must("SELECT pg_sleep(0.03)");
+
+    assertThat(other).isCompletedWithValue("0");
+    one.must("COMMIT");
+    assertThat(answers.stream().map(answer -> Integer.valueOf(answer.join())).sorted())
+        .isEqualTo(IntStream.rangeClosed(4, 303).boxed().toList());
+    for (Client client : crowd) {
+      client.close();
+    }
+  }
+
   @Test
   void longBatchesKeepOneOrderAndSkipNoValueThroughFlips() throws SQLException {
     one.must("CREATE TABLE own (id serial PRIMARY KEY, v int)", "INSERT INTO own VALUES (0, 0)");

@@ -42,6 +42,7 @@ public final class Courier {
   private final Companions companions;
   private final WarmUpCopies warmUp;
   private final Leaders leaders = new Leaders();
+  private final PiecesUnderWay underWay = new PiecesUnderWay();
 
   public Courier(Links links) {
     this.links = links;
@@ -109,6 +110,10 @@ public final class Courier {
   /** Whether every writer can run triggers as steps. */
   public boolean carriesTriggers() {
     return links.catalog().version() >= Stage.SINCE;
+  }
+
+  public PiecesUnderWay underWay() {
+    return underWay;
   }
 
   public boolean isWorthTrying(long shape) {
