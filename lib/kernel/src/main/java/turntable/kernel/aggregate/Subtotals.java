@@ -7,20 +7,22 @@ import org.jspecify.annotations.Nullable;
  * addition, and no test for overflow: the values' size is checked once, at the end.
  */
 final class Subtotals {
-  private static final int COUNT_BITS = 12;
+  static final int COUNT_BITS = 12;
 
   /** With fewer rows than the count can hold, no sum of such values leaves its bits. */
-  private static final int VALUE_BITS = Long.SIZE - 2 * COUNT_BITS;
+  static final int VALUE_BITS = Long.SIZE - 2 * COUNT_BITS;
 
   /** Adding it makes every allowed value fit its bits without a sign. */
-  private static final long BIAS = 1L << (VALUE_BITS - 1);
+  static final long BIAS = 1L << (VALUE_BITS - 1);
+
+  static final int MAX_ROWS = (1 << COUNT_BITS) - 1;
 
   private static final int LEAST_ROWS_PER_GROUP = 8;
 
   private Subtotals() {}
 
   static boolean suit(int groupCount, int rows) {
-    return rows < 1 << COUNT_BITS && groupCount <= rows / LEAST_ROWS_PER_GROUP;
+    return rows <= MAX_ROWS && groupCount <= rows / LEAST_ROWS_PER_GROUP;
   }
 
   /**
