@@ -11,7 +11,6 @@ import turntable.kernel.eval.ColumnValue;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.eval.Halving;
-import turntable.kernel.eval.LongLoops;
 import turntable.kernel.eval.Piece;
 import turntable.kernel.eval.Selection;
 import turntable.kernel.runtime.Rows;
@@ -20,7 +19,6 @@ import turntable.kernel.sort.Ordering;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Vector;
 import turntable.sql.function.AggregateFunction;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.SortKey;
@@ -56,7 +54,7 @@ public record Aggregation(
     Expr filter = call.filter();
     return new Aggregation(
         call.function(),
-        compiler.compile(withoutWidening(call)),
+        compiler.compile(call.arguments()),
         filter == null ? null : compiler.compile(filter),
         call.distinct(),
         sortKeys,
@@ -69,19 +67,6 @@ public record Aggregation(
                     Stream.ofNullable(filter))
                 .flatMap(each -> each)
                 .toList()));
-  }
-
-  /** A sum takes integers as they are, so one that is cast to hold its total need not be. */
-  private static List<Expr> withoutWidening(AggregateCall call) {
-    return call.function().intrinsic() == AggregateFunction.Intrinsic.SUM
-            && !call.distinct()
-            && call.order().isEmpty()
-            && call.arguments().getFirst() instanceof Expr.Call cast
-            && cast.function().intrinsic() == ScalarFunction.Intrinsic.CONVERT
-            && cast.arguments().getFirst().type().equals(SqlType.INT8)
-            && cast.type().equals(SqlType.numeric(LongLoops.MAX_DIGITS + 1, 0))
-        ? cast.arguments()
-        : call.arguments();
   }
 
   States newStates(Run run) {

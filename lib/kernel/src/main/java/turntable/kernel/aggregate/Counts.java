@@ -31,14 +31,6 @@ final class Counts implements States.Mergeable {
     }
   }
 
-  /** Adds the counts of {@link Subtotals} that lie so far apart. */
-  void addSubtotals(long[] subtotals, int step) {
-    counts = States.sized(counts, subtotals.length / step);
-    for (int group = 0; group * step < subtotals.length; group++) {
-      counts[group] += Subtotals.count(subtotals[group * step]);
-    }
-  }
-
   @Override
   public void merge(Mergeable other, int start, int[] groups, int groupCount) {
     mergeSaved(other.save(start, start + groups.length), groups, groupCount);

@@ -114,7 +114,8 @@ final class ExactSums implements States.Mergeable {
   /** Adds the values at some places, or without a list the first ones. */
   void add(int[] groups, int groupCount, Vector vector, int @Nullable [] places, int size) {
     long[] values = Vectors.longs(vector);
-    Lane lane = values == null ? null : lane(scaleOf(vector), groupCount);
+    int scale = vector instanceof Vector.Decimals decimals ? decimals.scale() : 0;
+    Lane lane = values == null ? null : lane(scale, groupCount);
     if (values == null || lane == null) {
       for (int row = 0; row < size; row++) {
         addBoxed(groups[row], vector.get(places == null ? row : places[row]));
@@ -126,7 +127,10 @@ final class ExactSums implements States.Mergeable {
     if (mayBeSmall && Subtotals.suit(groupCount, size)) {
       long[] subtotals = Subtotals.of(groups, groupCount, values, nulls, places, size);
       if (subtotals != null) {
-        addSubtotals(vector, subtotals, 0, 1);
+        for (int group = 0; group < groupCount; group++) {
+          addTo(lane, group, Subtotals.sum(subtotals[group]));
+          lane.counts[group] += Subtotals.count(subtotals[group]);
+        }
         return;
       }
       mayBeSmall = false;
@@ -139,27 +143,6 @@ final class ExactSums implements States.Mergeable {
       if (row < size) {
         setAside(lane, groups[row]);
       }
-    }
-  }
-
-  private static int scaleOf(Vector vector) {
-    return vector instanceof Vector.Decimals decimals ? decimals.scale() : 0;
-  }
-
-  boolean takesSubtotals(Vector values) {
-    return mayBeSmall && lanes.size() < MAX_LANES && Vectors.longs(values) != null;
-  }
-
-  void expectLargeValues() {
-    mayBeSmall = false;
-  }
-
-  /** Adds those of a vector's values: one for each group, from {@code first}, so far apart. */
-  void addSubtotals(Vector values, long[] subtotals, int first, int step) {
-    Lane lane = requireNonNull(lane(scaleOf(values), subtotals.length / step));
-    for (int group = 0, at = first; at < subtotals.length; group++, at += step) {
-      addTo(lane, group, Subtotals.sum(subtotals[at]));
-      lane.counts[group] += Subtotals.count(subtotals[at]);
     }
   }
 

@@ -87,11 +87,7 @@ final class Groups {
 
   void add(Rows rows) {
     Placed placed = place(rows, false);
-    long done = JointSums.add(spec.calls(), states, placed.rows, placed.groups, table.size());
-    for (int i = 0; i < states.length && placed.rows.size() > 0; i++, done >>>= 1) {
-      if ((done & 1) != 0) {
-        continue;
-      }
+    for (int i = 0; i < states.length && placed.rows.size() > 0; i++) {
       int call = i;
       spec.calls()
           .get(i)

@@ -7,22 +7,20 @@ import org.jspecify.annotations.Nullable;
  * addition, and no test for overflow: the values' size is checked once, at the end.
  */
 final class Subtotals {
-  static final int COUNT_BITS = 12;
+  private static final int COUNT_BITS = 12;
 
   /** With fewer rows than the count can hold, no sum of such values leaves its bits. */
-  static final int VALUE_BITS = Long.SIZE - 2 * COUNT_BITS;
+  private static final int VALUE_BITS = Long.SIZE - 2 * COUNT_BITS;
 
   /** Adding it makes every allowed value fit its bits without a sign. */
-  static final long BIAS = 1L << (VALUE_BITS - 1);
-
-  static final int MAX_ROWS = (1 << COUNT_BITS) - 1;
+  private static final long BIAS = 1L << (VALUE_BITS - 1);
 
   private static final int LEAST_ROWS_PER_GROUP = 8;
 
   private Subtotals() {}
 
   static boolean suit(int groupCount, int rows) {
-    return rows <= MAX_ROWS && groupCount <= rows / LEAST_ROWS_PER_GROUP;
+    return rows < 1 << COUNT_BITS && groupCount <= rows / LEAST_ROWS_PER_GROUP;
   }
 
   /**
