@@ -143,7 +143,7 @@ final class Groups {
     long doubling = statesMayDouble ? stateBytes() : 0;
     full = full || (doubling > run.resources().leastOperatorBytes() && !hasRoom(doubling));
     int[] groups =
-        full ? null : table.tryAdd(rows, more -> before == 0 || hasRoom(doubling + more));
+        full ? null : table.tryAddLent(rows, more -> before == 0 || hasRoom(doubling + more));
     if (groups == null) {
       full = true;
     } else if (table.size() > before) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Form;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.ScalarFunction.Intrinsic;
@@ -50,7 +51,7 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
     List<Piece> lefts = operands.getFirst().pieces(rows, run);
     List<Piece> results = new ArrayList<>(lefts.size());
     if (operands.size() == 1) {
-      lefts.forEach(left -> results.add(new Piece(apply(run, left.values()), left.rows())));
+      lefts.forEach(left -> results.add(new Piece(apply(rows, run, left.values()), left.rows())));
     } else if (lefts.size() == 1) {
       Vector left = lefts.getFirst().values();
       operands
@@ -58,19 +59,26 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
           .pieces(rows, run)
           .forEach(right ->
               results.add(
-                  new Piece(apply(run, right.sameRowsOf(left), right.values()), right.rows())));
+                  new Piece(
+                      apply(rows, run, right.sameRowsOf(left), right.values()), right.rows())));
     } else {
       Vector right = operands.get(1).evaluate(rows, run);
       lefts.forEach(left ->
-          results.add(new Piece(apply(run, left.values(), left.sameRowsOf(right)), left.rows())));
+          results.add(
+              new Piece(apply(rows, run, left.values(), left.sameRowsOf(right)), left.rows())));
     }
     return results;
   }
 
-  private Vector apply(Run run, Vector... arguments) {
+  /** The arguments are of some of the rows. */
+  private Vector apply(Rows rows, Run run, Vector... arguments) {
     Vector result =
-        arguments.length == 1 ? unary(arguments[0]) : binary(arguments[0], arguments[1]);
-    return result != null ? result : fallback.apply(arguments, arguments[0].size(), run);
+        arguments.length == 1
+            ? unary(arguments[0])
+            : binary(arguments[0], arguments[1], rows.scratch());
+    return result != null
+        ? result
+        : fallback.apply(arguments, arguments[0].size(), run, rows.scratch());
   }
 
   private static Vector.@Nullable Decimals exact(Vector vector) {
@@ -91,7 +99,7 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
     SqlType type = function.result();
     if (function.intrinsic() == Intrinsic.NEGATE) {
       return LongLoops.typed(
-          LongLoops.subtract(new long[size], value.unscaled(), size),
+          LongLoops.subtract(new long[size], value.unscaled(), size, Scratch.NONE),
           value.scale(),
           value.nulls(),
           size,
@@ -127,7 +135,7 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
     return new Vector.Doubles(results, value.nulls(), value.size());
   }
 
-  private @Nullable Vector binary(Vector left, Vector right) {
+  private @Nullable Vector binary(Vector left, Vector right, Scratch scratch) {
     if (left instanceof Vector.Doubles a && right instanceof Vector.Doubles b) {
       return floating(a, b);
     }
@@ -140,7 +148,7 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
     boolean[] nulls = Flags.either(a.nulls(), b.nulls(), size);
     if (function.intrinsic() == Intrinsic.MULTIPLY) {
       return LongLoops.typed(
-          LongLoops.multiply(a.unscaled(), b.unscaled(), size),
+          LongLoops.multiply(a.unscaled(), b.unscaled(), size, scratch),
           a.scale() + b.scale(),
           nulls,
           size,
@@ -154,12 +162,12 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
     }
     long[] results =
         switch (function.intrinsic()) {
-          case ADD -> LongLoops.add(x, y, size);
-          case SUBTRACT -> LongLoops.subtract(x, y, size);
-          case MODULO -> LongLoops.divide(x, y, true, nulls, size);
+          case ADD -> LongLoops.add(x, y, size, scratch);
+          case SUBTRACT -> LongLoops.subtract(x, y, size, scratch);
+          case MODULO -> LongLoops.divide(x, y, true, nulls, size, scratch);
           case DIVIDE ->
               Form.of(function.result()) == Form.LONGS
-                  ? LongLoops.divide(x, y, false, nulls, size)
+                  ? LongLoops.divide(x, y, false, nulls, size, scratch)
                   : null;
           default -> null;
         };

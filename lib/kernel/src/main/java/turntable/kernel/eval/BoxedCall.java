@@ -16,6 +16,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.RowOrder;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.kernel.vector.Vectors;
@@ -67,23 +68,23 @@ final class BoxedCall implements Evaluator {
         ChancePlaces.isNumbered(function)
             || (Pace.hasEffect(function, arguments.size()) && !SequenceBlock.serves(function));
     if (!taped) {
-      return apply(vectors, rows.size(), run);
+      return apply(vectors, rows.size(), run, rows.scratch());
     }
     return Tape.through(
         this,
         rows.size(),
         first -> {
           Batch rest = Batches.slice(new Batch(vectors, rows.size()), first, rows.size() - first);
-          return apply(rest.columns(), rest.size(), run);
+          return apply(rest.columns(), rest.size(), run, Scratch.NONE);
         });
   }
 
-  Vector apply(Vector[] vectors, int size, Run run) {
+  Vector apply(Vector[] vectors, int size, Run run, Scratch scratch) {
     LongUnaryOperator loop =
         varying >= 0 && size >= MIN_ROWS_FOR_LOOP && vectors[varying] instanceof Vector.Longs
             ? loop(vectors, run)
             : null;
-    Vector looped = loop == null ? null : applyLoop(loop, (Vector.Longs) vectors[varying]);
+    Vector looped = loop == null ? null : applyLoop(loop, (Vector.Longs) vectors[varying], scratch);
     if (looped != null) {
       return looped;
     }
@@ -130,16 +131,18 @@ final class BoxedCall implements Evaluator {
     }
   }
 
-  private @Nullable Vector applyLoop(LongUnaryOperator loop, Vector.Longs argument) {
+  private @Nullable Vector applyLoop(
+      LongUnaryOperator loop, Vector.Longs argument, Scratch scratch) {
     long[] values = argument.values();
     boolean[] nulls = argument.nulls();
     if (!LongLoops.within(values, Long.MAX_VALUE - 1, argument.size())) {
       return null;
     }
-    long[] results = Plateaus.apply(loop, values, nulls, argument.size());
+    long[] results = scratch.longs(argument.size());
+    Plateaus.apply(loop, values, nulls, argument.size(), results);
     return form == Form.DECIMALS
-        ? new Vector.Decimals(results, 0, nulls, results.length)
-        : new Vector.Longs(results, nulls, results.length);
+        ? new Vector.Decimals(results, 0, nulls, argument.size())
+        : new Vector.Longs(results, nulls, argument.size());
   }
 
   private Vector applyToEach(Vector[] vectors, int size, Run run) {

@@ -2,6 +2,7 @@ package turntable.kernel.eval;
 
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.sql.type.SqlType;
 
@@ -20,8 +21,8 @@ public final class LongLoops {
     return POWERS_OF_TEN[exponent];
   }
 
-  static long @Nullable [] add(long[] a, long[] b, int size) {
-    long[] results = new long[size];
+  static long @Nullable [] add(long[] a, long[] b, int size, Scratch scratch) {
+    long[] results = scratch.longs(size);
     long overflow = 0;
     for (int row = 0; row < size; row++) {
       results[row] = a[row] + b[row];
@@ -30,8 +31,8 @@ public final class LongLoops {
     return overflow < 0 ? null : results;
   }
 
-  static long @Nullable [] subtract(long[] a, long[] b, int size) {
-    long[] results = new long[size];
+  static long @Nullable [] subtract(long[] a, long[] b, int size, Scratch scratch) {
+    long[] results = scratch.longs(size);
     long overflow = 0;
     for (int row = 0; row < size; row++) {
       results[row] = a[row] - b[row];
@@ -40,8 +41,8 @@ public final class LongLoops {
     return overflow < 0 ? null : results;
   }
 
-  static long @Nullable [] multiply(long[] a, long[] b, int size) {
-    long[] results = new long[size];
+  static long @Nullable [] multiply(long[] a, long[] b, int size, Scratch scratch) {
+    long[] results = scratch.longs(size);
     long overflow = 0;
     for (int row = 0; row < size; row++) {
       results[row] = a[row] * b[row];
@@ -51,9 +52,14 @@ public final class LongLoops {
   }
 
   static long @Nullable [] divide(
-      long[] a, long[] b, boolean remainder, boolean @Nullable [] nulls, int size) {
-    long[] results = new long[size];
-    if (divideByOneValue(a, b, remainder, results)) {
+      long[] a,
+      long[] b,
+      boolean remainder,
+      boolean @Nullable [] nulls,
+      int size,
+      Scratch scratch) {
+    long[] results = scratch.longs(size);
+    if (divideByOneValue(a, b, remainder, results, size)) {
       return results;
     }
     for (int row = 0; row < size; row++) {
@@ -62,6 +68,8 @@ public final class LongLoops {
           return null;
         }
         results[row] = remainder ? a[row] % b[row] : a[row] / b[row];
+      } else {
+        results[row] = 0;
       }
     }
     return results;
@@ -71,14 +79,15 @@ public final class LongLoops {
    * Multiplies by the reciprocal, which is exact for operands of 31 bits and several times faster.
    * False if the rows' divisors differ, or an operand is larger.
    */
-  private static boolean divideByOneValue(long[] a, long[] b, boolean remainder, long[] results) {
-    long divisor = results.length < 2 || b[0] != b[results.length - 1] ? 0 : b[0];
+  private static boolean divideByOneValue(
+      long[] a, long[] b, boolean remainder, long[] results, int size) {
+    long divisor = size < 2 || b[0] != b[size - 1] ? 0 : b[0];
     if (divisor < 2 || divisor > Integer.MAX_VALUE) {
       return false;
     }
     long reciprocal = Long.MAX_VALUE / divisor + 1;
     long unusual = 0;
-    for (int row = 0; row < results.length; row++) {
+    for (int row = 0; row < size; row++) {
       long sign = a[row] >> (Long.SIZE - 1);
       long magnitude = (a[row] ^ sign) - sign;
       unusual |= (b[row] ^ divisor) | (magnitude >>> (Integer.SIZE - 1));

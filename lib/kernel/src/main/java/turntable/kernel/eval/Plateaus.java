@@ -49,21 +49,27 @@ final class Plateaus {
     this.size = size;
   }
 
-  /** The results of the rows that are not NULL. An error is that of the first row to have one. */
-  static long[] apply(
-      LongUnaryOperator function, long[] values, boolean @Nullable [] nulls, int size) {
+  /** Fills in the rows' results. An error is that of the first row to have one. */
+  static void apply(
+      LongUnaryOperator function,
+      long[] values,
+      boolean @Nullable [] nulls,
+      int size,
+      long[] results) {
     if (function instanceof Rising(LongUnaryOperator inner, Rising.Ranges ranges)) {
-      return new Plateaus(inner, ranges, values, nulls, size).results();
+      new Plateaus(inner, ranges, values, nulls, size).compute(results);
+    } else {
+      Plateaus ofEqualRows = new Plateaus(function, Rising.Ranges.NONE, values, nulls, size);
+      ofEqualRows.nextSearch = size;
+      ofEqualRows.compute(results);
     }
-    Plateaus ofEqualRows = new Plateaus(function, Rising.Ranges.NONE, values, nulls, size);
-    ofEqualRows.nextSearch = size;
-    return ofEqualRows.results();
   }
 
-  private long[] results() {
-    long[] results = new long[size];
+  private void compute(long[] results) {
     for (int row = fill(results, 0); row < size; row = fill(results, row + 1)) {
-      if (!isNull(row)) {
+      if (isNull(row)) {
+        results[row] = 0;
+      } else {
         result = function.applyAsLong(values[row]);
         results[row] = result;
         low = values[row];
@@ -73,13 +79,12 @@ final class Plateaus {
         }
       }
     }
-    return results;
   }
 
   /** Gives rows the plateau's result, and returns the first that is not on it. */
   private int fill(long[] results, int start) {
     int row = start;
-    for (; row < results.length && values[row] >= low && values[row] <= high; row++) {
+    for (; row < size && values[row] >= low && values[row] <= high; row++) {
       results[row] = result;
     }
     return row;

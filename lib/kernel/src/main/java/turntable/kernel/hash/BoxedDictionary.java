@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.sql.memory.Effort;
 import turntable.sql.memory.ValueSizes;
@@ -34,6 +35,10 @@ final class BoxedDictionary extends Dictionary {
 
   @Override
   public int[] ids(Vector vector, boolean add) {
+    return ids(vector, add, Scratch.NONE);
+  }
+
+  private int[] ids(Vector vector, boolean add, Scratch scratch) {
     Effort effort = new Effort();
     if (vector instanceof Vector.Decimals decimals && vector.size() >= RECENT_VALUES) {
       return byCode(
@@ -51,14 +56,16 @@ final class BoxedDictionary extends Dictionary {
       }
       return ids(
           Vector.Boxed.coded(codes, new @Nullable Object[] {false, true, null, null}, codes.length),
-          add);
+          add,
+          scratch);
+    }
+    if (vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
+      int[] ids = scratch.ints(vector.size());
+      byDictionary(boxed.codes(), vector.size(), boxed.dictionary(), ids, add, effort);
+      return ids;
     }
     int[] ids = new int[vector.size()];
-    if (vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
-      byDictionary(boxed.codes(), boxed.dictionary(), ids, add, effort);
-    } else if (equality.plain()
-        && ids.length >= RECENT_VALUES
-        && vector instanceof Vector.Boxed boxed) {
+    if (equality.plain() && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
       byInstance(boxed.values(), ids, add, effort);
     } else {
       Arrays.setAll(ids, row -> idOf(vector.get(row), add, effort));
@@ -67,8 +74,8 @@ final class BoxedDictionary extends Dictionary {
   }
 
   @Override
-  int @Nullable [] tryAdd(Vector vector, LongPredicate room) {
-    return allows(room, table.bytesToGrow(vector.size())) ? ids(vector, true) : null;
+  int @Nullable [] tryAdd(Vector vector, LongPredicate room, Scratch scratch) {
+    return allows(room, table.bytesToGrow(vector.size())) ? ids(vector, true, scratch) : null;
   }
 
   /** Boxes each distinct value once, given a long that stands for each. */
@@ -107,10 +114,15 @@ final class BoxedDictionary extends Dictionary {
   }
 
   private void byDictionary(
-      byte[] codes, @Nullable Object[] dictionary, int[] ids, boolean add, Effort effort) {
+      byte[] codes,
+      int size,
+      @Nullable Object[] dictionary,
+      int[] ids,
+      boolean add,
+      Effort effort) {
     int[] translated = new int[dictionary.length];
     Arrays.fill(translated, UNASKED);
-    for (int row = 0; row < ids.length; row++) {
+    for (int row = 0; row < size; row++) {
       int code = codes[row];
       if (translated[code] == UNASKED) {
         translated[code] = idOf(dictionary[code], add, effort);

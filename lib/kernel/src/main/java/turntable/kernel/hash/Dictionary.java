@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Form;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.sql.type.SqlType;
 
@@ -38,9 +39,12 @@ public abstract sealed class Dictionary permits LongDictionary, BoxedDictionary 
    * Adds the values and returns their ids, unless {@code room} refuses the bytes of a larger table.
    * Then it adds none, and returns null.
    */
-  int @Nullable [] tryAdd(Vector vector, LongPredicate room) {
-    return ids(vector, true);
+  final int @Nullable [] tryAdd(Vector vector, LongPredicate room) {
+    return tryAdd(vector, room, Scratch.NONE);
   }
+
+  /** The same, but the array may be the scratch's, and so longer than the vector. */
+  abstract int @Nullable [] tryAdd(Vector vector, LongPredicate room, Scratch scratch);
 
   static boolean allows(LongPredicate room, long bytes) {
     return bytes < UNASKED_BYTES || room.test(bytes);

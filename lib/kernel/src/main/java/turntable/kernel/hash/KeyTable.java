@@ -99,6 +99,13 @@ public final class KeyTable {
     return ids(rows, (dictionary, values) -> dictionary.tryAdd(values, room));
   }
 
+  /** As {@link #tryAdd}, but the array may be longer than the rows, and lasts only as they do. */
+  public int @Nullable [] tryAddLent(Rows rows, LongPredicate room) {
+    return columns.length == 1
+        ? columns[0].tryAdd(rows.column(0), room, rows.scratch())
+        : tryAdd(rows, room);
+  }
+
   /**
    * One long for each pair of ids, or NULL if either is absent. While the second ids are small, the
    * longs lie close together.
@@ -157,7 +164,7 @@ public final class KeyTable {
   public static Rows firstRows(Rows rows, int[] ids, int firstNewId, int endId) {
     int[] firsts = new int[endId - firstNewId];
     int count = 0;
-    for (int row = 0; row < ids.length && count < firsts.length; row++) {
+    for (int row = 0; row < rows.size() && count < firsts.length; row++) {
       if (ids[row] == firstNewId + count) {
         firsts[count++] = row;
       }

@@ -8,6 +8,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Lazy;
+import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 
 /**
@@ -73,12 +74,12 @@ public final class LongDictionary extends Dictionary {
   }
 
   @Override
-  int @Nullable [] tryAdd(Vector vector, LongPredicate room) {
+  int @Nullable [] tryAdd(Vector vector, LongPredicate room, Scratch scratch) {
     var longs = (Vector.Longs) vector;
-    int[] ids = new int[longs.size()];
+    int[] ids = scratch.ints(longs.size());
     // Where there are few groups, most batches bring no new one.
-    int known = hashed == null ? find(longs.values(), longs.nulls(), ids, 0, true) : 0;
-    if (known == ids.length) {
+    int known = hashed == null ? find(longs, ids, 0, true) : 0;
+    if (known == longs.size()) {
       return ids;
     }
     return makeRoom(longs, room) ? fillIn(ids, known, longs, true) : null;
@@ -89,7 +90,7 @@ public final class LongDictionary extends Dictionary {
     boolean[] nulls = longs.nulls();
     LongIds table = hashed;
     if (table != null) {
-      for (int row = start; row < ids.length; row++) {
+      for (int row = start; row < longs.size(); row++) {
         if (nulls != null && nulls[row]) {
           ids[row] = idOfNull(add);
         } else {
@@ -98,9 +99,9 @@ public final class LongDictionary extends Dictionary {
       }
       return ids;
     }
-    for (int row = find(values, nulls, ids, start, add);
-        row < ids.length;
-        row = find(values, nulls, ids, row + 1, add)) {
+    for (int row = find(longs, ids, start, add);
+        row < longs.size();
+        row = find(longs, ids, row + 1, add)) {
       if (nulls != null && nulls[row]) {
         ids[row] = idOfNull(true);
       } else {
@@ -112,12 +113,14 @@ public final class LongDictionary extends Dictionary {
   }
 
   /** Looks rows up in the array. With {@code stopIfAbsent}, it returns the first row that is. */
-  private int find(
-      long[] values, boolean @Nullable [] nulls, int[] ids, int start, boolean stopIfAbsent) {
+  private int find(Vector.Longs longs, int[] ids, int start, boolean stopIfAbsent) {
+    long[] values = longs.values();
+    boolean[] nulls = longs.nulls();
+    int size = longs.size();
     int[] cells = direct;
     long first = base;
     int nullId = idOfNull(false);
-    for (int row = start; row < ids.length; row++) {
+    for (int row = start; row < size; row++) {
       long cell = values[row] - first;
       int id = Long.compareUnsigned(cell, cells.length) < 0 ? cells[(int) cell] - 1 : ABSENT;
       if (nulls != null) {
@@ -128,7 +131,7 @@ public final class LongDictionary extends Dictionary {
       }
       ids[row] = id;
     }
-    return ids.length;
+    return size;
   }
 
   /** A bitmap stays in the processor's cache, and a miss in it costs no mispredicted branch. */
