@@ -52,6 +52,7 @@ public final class FileScan implements BatchStream {
   private long groupStart;
   private long position;
   private int output = -1;
+  private long rowsExamined;
 
   public FileScan(
       ParquetFile file, RangedFile bytes, List<Output> outputs, Selection selection, Host host) {
@@ -98,6 +99,11 @@ public final class FileScan implements BatchStream {
     }
   }
 
+  /** How many rows so far no statistics have ruled out. */
+  public long rowsExamined() {
+    return rowsExamined;
+  }
+
   /** What was being read when {@link #next} threw. */
   public Place failedAt() {
     return new Place(position, output);
@@ -119,6 +125,9 @@ public final class FileScan implements BatchStream {
     while (spans.isEmpty()) {
       readers = List.of();
       memory.resize(0);
+      while (nextGroup < groups.size() && !isSelected(groups.get(nextGroup))) {
+        nextGroup++;
+      }
       if (nextGroup == groups.size()) {
         return false;
       }
@@ -137,6 +146,10 @@ public final class FileScan implements BatchStream {
     return true;
   }
 
+  private boolean isSelected(Span group) {
+    return group.end() > selection.rows().start() && group.start() < selection.rows().end();
+  }
+
   /** Null if none of the next rows is wanted. */
   private @Nullable Batch readSome() {
     Span span = spans.removeFirst();
@@ -149,6 +162,7 @@ public final class FileScan implements BatchStream {
     if (count < span.length()) {
       spans.addFirst(new Span(row + count, span.end()));
     }
+    rowsExamined += count;
     Batch batch = read(row, count);
     output = -1;
     return batch;

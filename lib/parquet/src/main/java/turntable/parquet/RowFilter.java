@@ -9,9 +9,9 @@ import turntable.sql.type.TypeCodec;
 /**
  * Finds the rows that may satisfy a restriction, so that no other column is decoded for the rest.
  */
-record RowFilter(Restriction restriction, TypeCodec codec) {
+public record RowFilter(Restriction restriction, TypeCodec codec) {
   /** The rows' numbers, in order. Null if that is all of them. */
-  int @Nullable [] keep(Vector vector) {
+  public int @Nullable [] keep(Vector vector) {
     int[] kept = new int[vector.size()];
     int count;
     if (vector instanceof Vector.Longs longs && restriction instanceof Restriction.Range range) {

@@ -2,6 +2,7 @@ package turntable.lake;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 
 /**
@@ -25,6 +26,16 @@ public record LakeFile(
 
   public String location() {
     return entry.location();
+  }
+
+  /** The value that all its rows have in a column, as a partition's, if that is known. */
+  public Fact.@Nullable Constant constantOf(int columnId) {
+    for (Fact fact : factsOf(columnId)) {
+      if (fact instanceof Fact.Constant constant) {
+        return constant;
+      }
+    }
+    return null;
   }
 
   public List<Fact> factsOf(int columnId) {

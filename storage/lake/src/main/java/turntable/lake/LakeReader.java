@@ -21,6 +21,11 @@ import turntable.sql.SqlState;
 
 /** Scans a snapshot for one thread, in the order of its rows' ids. Closing it frees its memory. */
 public final class LakeReader implements AutoCloseable {
+  public interface Scan extends BatchStream {
+    /** How many rows so far no statistics have ruled out. */
+    long rowsExamined();
+  }
+
   private final LakeCache cache;
   private final ForeignStore store;
   private final Host host;
@@ -68,8 +73,16 @@ public final class LakeReader implements AutoCloseable {
     return scan(wanted, file, rows, new BitSet(0));
   }
 
-  /** The same, without the positions in {@code skipped}, which it may change. */
-  public BatchStream scan(LakeScan wanted, LakeFile file, Span rows, BitSet skipped) {
+  /** One column at every one of some positions, those of deleted rows included. */
+  public BatchStream scanAll(LakeColumn column, LakeFile file, Span rows) {
+    return scan(
+        new LakeScan(List.of(column), List.of()),
+        new LakeFile(file.entry(), file.rows(), file.idBase(), file.facts(), List.of()),
+        rows);
+  }
+
+  /** A scan without the positions in {@code skipped}, which it may change. */
+  public Scan scan(LakeScan wanted, LakeFile file, Span rows, BitSet skipped) {
     host.checkCancelled();
     Holding memory = new Holding(host);
     NamedScan scan;
@@ -91,7 +104,12 @@ public final class LakeReader implements AutoCloseable {
       memory.resize(0);
       throw e;
     }
-    return new BatchStream() {
+    return new Scan() {
+      @Override
+      public long rowsExamined() {
+        return scan.rowsExamined();
+      }
+
       @Override
       public @Nullable Batch next() {
         Batch batch = scan.next();
@@ -146,12 +164,10 @@ public final class LakeReader implements AutoCloseable {
   }
 
   private static Output outputOf(int columnId, Field field, LakeFile file) {
-    for (Fact fact : file.factsOf(columnId)) {
-      if (fact instanceof Fact.Constant constant) {
-        return new Output.Constant(field.type(), constant.value());
-      }
-    }
-    return new Output.Stored(field);
+    Fact.Constant constant = file.constantOf(columnId);
+    return constant != null
+        ? new Output.Constant(field.type(), constant.value())
+        : new Output.Stored(field);
   }
 
   /** A plan may rely on a required column having no NULL. */

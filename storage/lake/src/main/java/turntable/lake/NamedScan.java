@@ -56,6 +56,10 @@ final class NamedScan implements BatchStream {
     return scan;
   }
 
+  long rowsExamined() {
+    return scan == null ? 0 : scan.rowsExamined();
+  }
+
   /** Reads to the end, and closes. */
   void forEach(Consumer<Batch> action) {
     try (NamedScan _ = this) {

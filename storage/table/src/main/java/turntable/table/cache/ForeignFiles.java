@@ -39,6 +39,8 @@ public final class ForeignFiles implements LakeCache {
 
   private record DeletedKey(ForeignStore.Entry file, List<ForeignStore.Entry> deletes) {}
 
+  private record ColumnKey(ForeignStore.Entry file, LakeColumn column, long firstRow) {}
+
   private record Deleted(BitSet rows, long weight) implements Weighed {}
 
   private final FileStore store;
@@ -92,6 +94,15 @@ public final class ForeignFiles implements LakeCache {
           }
         };
     return store.cache().get(file.entry(), Footer.class, read).file();
+  }
+
+  public DecodedColumn decoded(LakeFile file, LakeColumn column, long firstRow) {
+    return store
+        .cache()
+        .get(
+            new ColumnKey(file.entry(), column, firstRow),
+            DecodedColumn.class,
+            () -> new DecodedColumn(store.cache()));
   }
 
   @Override

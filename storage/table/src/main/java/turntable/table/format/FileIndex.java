@@ -32,6 +32,27 @@ public record FileIndex(
   public static final Envelope<FileIndex> STORED = new Envelope<>(FileIndex.class, "page index");
   private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
 
+  /** Describes one column of one page that lies in no file. */
+  public static FileIndex ofOnePage(int rows, Encoding encoding, int scale) {
+    int[] zero = {0};
+    int[] encodings = {encoding.ordinal()};
+    long[] none = {};
+    return new FileIndex(
+        rows,
+        rows,
+        0,
+        zero,
+        encodings,
+        new int[] {scale},
+        zero,
+        zero,
+        zero,
+        none,
+        none,
+        new byte[0],
+        zero);
+  }
+
   public int pages() {
     return keyStarts.length;
   }

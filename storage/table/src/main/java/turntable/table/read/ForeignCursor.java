@@ -101,7 +101,12 @@ final class ForeignCursor implements Cursor {
     ranges = left.from(new Object[] {end}, true);
     EagerThreads.giveWay();
     Span rows = new Span(span.start() - file.idBase(), end - file.idBase());
-    scan = reader().scan(wanted, file, rows, between);
+    List<Span> groups = walk.rowGroups(file);
+    // A file that is not as its table describes it gets its error from the plain scan.
+    scan =
+        groups.isEmpty() || groups.getLast().end() != file.rows()
+            ? reader().scan(wanted, file, rows, between)
+            : new DecodedScan(store.foreign(), reader(), wanted, file, groups, rows, between);
   }
 
   private LakeReader reader() {

@@ -197,7 +197,7 @@ final class ForeignWalk {
     return cuts;
   }
 
-  private List<Span> rowGroups(LakeFile file) {
+  List<Span> rowGroups(LakeFile file) {
     StoredFile stored = new StoredFile(files.storeOf(table.stored()), file.entry());
     return FileErrors.naming(
         file.location(), () -> files.footer(stored, new ScanHost()).rowGroups());
