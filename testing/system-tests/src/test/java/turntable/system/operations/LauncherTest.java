@@ -1,0 +1,42 @@
+package turntable.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import turntable.system.Shell;
+
+/** The script of a release that has no code caches, with a JDK that only notes its last word. */
+class LauncherTest {
+  @ParameterizedTest
+  @CsvSource({"restart, 4, caches restart", "restart, 0, restart", "up, 4, up"})
+  void aRestartFirstMakesTheCodeCaches(
+      String command, String rehearsal, String expected, @TempDir Path root) throws IOException {
+    Path jdk = Files.createDirectories(root.resolve("jdk/bin")).getParent();
+    Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"25\"\n");
+    for (String program : List.of("bin/java", "bin/javac")) {
+      Files.writeString(jdk.resolve(program), "#!/bin/bash\necho \"${!#}\" >>\"$0.log\"\n");
+      Files.setPosixFilePermissions(
+          jdk.resolve(program), PosixFilePermissions.fromString("rwx------"));
+    }
+    Files.createDirectory(root.resolve("lib"));
+    Path launcher = root.resolve("turntable");
+    Files.copy(Path.of("../../turntable"), launcher, StandardCopyOption.COPY_ATTRIBUTES);
+
+    Shell.run(
+            Map.of("JAVA_HOME", jdk.toString(), "TURNTABLE_REHEARSAL_SECONDS", rehearsal),
+            List.of(launcher.toString(), command))
+        .checked();
+
+    assertThat(String.join(" ", Files.readAllLines(jdk.resolve("bin/java.log"))))
+        .isEqualTo(expected);
+  }
+}
