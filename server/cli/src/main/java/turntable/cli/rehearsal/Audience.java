@@ -125,7 +125,7 @@ public final class Audience {
     CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
     StringWriter copied = new StringWriter();
     for (String template : scene.statements()) {
-      String sql = place(template, schema).replace("$n", String.valueOf(played.sum()));
+      String sql = place(template, schema);
       if (sql.endsWith("TO STDOUT")) {
         copy.copyOut(sql, copied);
       } else if (sql.endsWith("FROM STDIN")) {

@@ -13,7 +13,7 @@ import turntable.cli.cluster.NodeLauncher;
 
 /** Makes each {@link CodeCache} from a rehearsal in which the director plays every role. */
 public final class Training {
-  private static final int SECONDS = Integer.parseInt(System.getenv().getOrDefault("TRAIN", "6"));
+  private static final int SECONDS = 6;
   private static final Duration LONGEST = Duration.ofMinutes(5);
 
   private final Path target;

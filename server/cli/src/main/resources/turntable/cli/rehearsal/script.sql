@@ -1,6 +1,6 @@
 -- The statements of a rehearsal. A scene starts with "==" and its weight, and the first one makes the tables.
 -- Each line is one request, and an indented line continues it. $s is a schema, and $e the engine of its tables.
--- Every ? of a scene is the same number, from 0 to 199. $n is a new number each time, so a statement that has it is planned anew.
+-- Every ? of a scene is the same number, from 0 to 199.
 
 == 0 tables
 CREATE SCHEMA $s;
@@ -47,28 +47,6 @@ SELECT a.kind, count(DISTINCT e.status), sum(e.amount) FROM $s.open_accounts a L
 == 5 subqueries
 SELECT id, rank() OVER (ORDER BY balance) FROM $s.accounts a WHERE id IN (?, 1, 2) AND NOT EXISTS (SELECT FROM $s.holds WHERE account = a.id)
   UNION ALL SELECT count(*), (SELECT min(id) FROM $s.accounts WHERE name LIKE 'acc%') FROM $s.events
-
-== 12 new totals
-SELECT e.status, extract(month FROM e.at AT TIME ZONE 'Europe/Paris') AS m$n, count(*), min(e.amount), avg(e.fee), sum(e.amount) / nullif(sum(e.fee), 0)
-  FROM $s.entries e WHERE e.id BETWEEN -300 - ? AND 0 - ? AND (e.fee IS NULL OR e.status NOT IN ('new', 'void')) GROUP BY 1, 2 HAVING count(*) > 0 ORDER BY 1 NULLS FIRST, 2 DESC
-
-== 8 a new join
-SELECT upper(a.kind) AS k$n, e.day, count(e.fee), max(coalesce(e.rate, 0) * 2), count(*) FILTER (WHERE e.amount > 100), CASE WHEN sum(e.fee) > 3 THEN 'high' END
-  FROM $s.entries e JOIN $s.accounts a ON a.id = e.account WHERE e.account BETWEEN ? AND ? + 9 AND e.day >= date '2020-01-01' GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 10
-
-== 12 new look-ups
-SELECT id, name AS n$n, balance, changed FROM $s.accounts WHERE id = ?
-SELECT id, amount::float8 AS a$n, day, at FROM $s.entries WHERE id >= 0 - ? ORDER BY id LIMIT 50
-
-== 6 new writes
-INSERT INTO $s.accounts AS a$n (id, name, balance) VALUES (?, 'new', 1) ON CONFLICT (id) DO UPDATE SET moves = a$n.moves + 1
-UPDATE $s.entries AS e$n SET rate = e$n.rate + 1 WHERE id = 0 - ?
-DELETE FROM $s.entries AS e$n WHERE id = 2000000 + ?
-
-== 6 what a tool asks about a table
-SELECT n.nspname, c.relname AS r$n, CASE c.relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' END, d.description FROM pg_catalog.pg_namespace n, pg_catalog.pg_class c
-  LEFT JOIN pg_catalog.pg_description d ON c.oid = d.objoid AND d.objsubid = 0 WHERE c.relnamespace = n.oid AND n.nspname LIKE '$s' AND c.relname LIKE 'accounts' ORDER BY 3, 1, 2
-SELECT column_name, data_type, is_nullable FROM information_schema.columns WHERE table_schema = '$s' AND table_name = 'entries' ORDER BY ordinal_position
 
 == 60 an update
 UPDATE $s.accounts SET balance = balance + 1.5, moves = moves + 1 WHERE id = ?
