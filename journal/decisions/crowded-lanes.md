@@ -31,3 +31,20 @@ A few pieces wait in PostgreSQL's order, as before. **A crowd, which is more tha
 
 A piece that waits unheard may have an error at its partner that PostgreSQL would have given at once. So after 300 ms it runs again, and is then told to the partner.
 Neither the exchange nor what a lock protects has changed, so the models stand.
+
+A commit of a batch that another waits for is now also [hurried](catalog-turns.md), since the row's next holder cannot read it before then.
+
+## One row's queue
+
+On 24 machines the peak day stopped when its busiest row filled: that row's waiters came to have all 9,000 connections, and were refused only at their deadline.
+The queue did judge its length by the *median* turn, but most turns there are a lone update's, and the time goes to the few slow ones.
+
+| Rule | Verdict |
+| --- | --- |
+| Refuse once the first in the queue has waited a second | Not built. It would refuse all who come while a queue drains quickly after a long holder. |
+| A few dozen waiters at most | Not built. PostgreSQL serves 200 clients of one row without an error, and pgbench ends a client at its first. |
+| Refuse a newcomer if 256 wait, and at their mean pace would take over a second (`QueuePace`) | Chosen. Behind a client that keeps its lock, any number still wait. |
+
+A refusal frees a connection only if its client gives it back before it tries again. Pieces that share a place in the queue count as one.
+
+Pieces also kept their places in the proxy's [admission](admission.md) for 50 ms each, so 300 of them behind one holder kept an unrelated read out. One that is behind 16 others to its table now gives its place up as it is sent.

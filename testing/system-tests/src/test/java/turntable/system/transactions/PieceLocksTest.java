@@ -120,6 +120,38 @@ class PieceLocksTest extends TappedCluster {
   }
 
   @Test
+  void aFullQueueThatMovesSlowlyRefusesNewcomersAndServesItsOwn() throws SQLException {
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < 360; i++) {
+      crowd.add(new Client(cluster.connect("proxy-" + (1 + i % 2)), schema));
+      crowd.getLast().must("BEGIN");
+    }
+    one.must("BEGIN", ADD);
+    List<CompletableFuture<String>> answers =
+        crowd.stream()
+            .map(client ->
+                client
+                    .start(ADD)
+                    .thenApplyAsync(
+                        answer -> answer + client.must("SELECT pg_sleep(0.005)", "COMMIT"),
+                        Thread::startVirtualThread))
+            .toList();
+    // Any number may wait for a client that keeps its lock.
+    one.must("SELECT pg_sleep(1.5)", "COMMIT");
+    while (answers.stream().filter(CompletableFuture::isDone).count() < 70) {
+      one.must("SELECT pg_sleep(0.005)");
+    }
+
+    assertThat(List.of(two.run(ADD), two.run(PAY))).containsOnly("error 40001");
+    two.must("UPDATE t SET v = 1 WHERE id = 2");
+    assertThat(answers).allMatch(answer -> answer.join().startsWith("1 rows"));
+    assertThat(two.must(PAY, "SELECT v FROM t WHERE id = 1")).isEqualTo("362");
+    for (Client client : crowd) {
+      client.close();
+    }
+  }
+
+  @Test
   void longBatchesKeepOneOrderAndSkipNoValueThroughFlips() throws SQLException {
     one.must("CREATE TABLE own (id serial PRIMARY KEY, v int)", "INSERT INTO own VALUES (0, 0)");
     IntFunction<String> pay =

@@ -105,6 +105,9 @@ final class Lock {
    */
   private long turnNanos = LEAST_TURN_NANOS;
 
+  /** Null until its queue has moved. */
+  private @Nullable QueuePace pace;
+
   /** Whether it last went to a piece that changes the row. Its turn waits for no client. */
   private boolean lent;
 
@@ -127,6 +130,13 @@ final class Lock {
 
   int queueLength() {
     return waiters.size();
+  }
+
+  /** Whether a newcomer is to be refused. One who has the row already may hold the others up. */
+  boolean isFullFor(Holder holder) {
+    return pace != null
+        && pace.isFull(waiters.size(), System.nanoTime() - lastPassedAt)
+        && blockedBy(holder) == 0;
   }
 
   /** How long a newcomer would wait, as far as the queue has been seen to move. */
@@ -155,6 +165,10 @@ final class Lock {
     if (lastPassedAt != 0 && turn < TimeLimits.LOCK_KEPT.toNanos()) {
       turnNanos =
           Math.max(LEAST_TURN_NANOS, turnNanos + (turn > turnNanos ? turnNanos : -turnNanos) / 16);
+    }
+    if (key != null && lastPassedAt != 0) {
+      pace = pace != null ? pace : new QueuePace();
+      pace.noteTurn(turn);
     }
     lastTurnWasLong = turn > LONG_TURN_NANOS && !lent;
     lastPassedAt = now;

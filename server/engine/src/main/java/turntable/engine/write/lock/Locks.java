@@ -341,6 +341,9 @@ public final class Locks {
             return false;
           }
           waiting.requirePatienceFor(lock.expectedWaitNanos(step));
+          if (!inTurn && waiting.mayBeTurnedAway() && lock.isFullFor(holder)) {
+            throw Waits.tooLong();
+          }
           waiter = enqueue(lock, holder, mode, step, inTurn, waiting);
           holder.waits.add(waiter.granted());
           holder.session = waiting.session();

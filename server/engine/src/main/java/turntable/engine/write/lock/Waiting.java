@@ -84,4 +84,9 @@ public interface Waiting {
 
   /** Refuses a request that would have to stand in a moving queue for longer than it may. */
   default void requirePatienceFor(long nanos) {}
+
+  /** Whether a row's queue that is full refuses it. */
+  default boolean mayBeTurnedAway() {
+    return false;
+  }
 }

@@ -151,6 +151,11 @@ public final class Waits {
       }
 
       @Override
+      public boolean mayBeTurnedAway() {
+        return true;
+      }
+
+      @Override
       public void requirePatienceFor(long nanos) {
         // A queue that has yet to move may be behind a client that keeps its lock.
         if (nanos > Math.max(job.patienceNanos(), TimeLimits.LOCK_KEPT.toNanos())) {
@@ -160,7 +165,7 @@ public final class Waits {
     };
   }
 
-  private static SqlException tooLong() {
+  static SqlException tooLong() {
     return new SqlException(
             SqlState.SERIALIZATION_FAILURE, "the queue for a lock is too long or too slow")
         .with('H', "Nothing was changed. Send it again.");

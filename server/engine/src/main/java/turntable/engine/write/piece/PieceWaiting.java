@@ -19,6 +19,11 @@ record PieceWaiting(Request piece, LongSupplier patience, Waiting standIn) imple
   }
 
   @Override
+  public boolean mayBeTurnedAway() {
+    return !hasLostItsTurn();
+  }
+
+  @Override
   public long patienceNanos() {
     return patience.getAsLong();
   }

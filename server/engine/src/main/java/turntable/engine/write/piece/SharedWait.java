@@ -23,6 +23,8 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Terms;
 import turntable.net.Address;
 import turntable.net.TimeLimits;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.memory.Futures;
 
 /**
@@ -141,6 +143,11 @@ final class SharedWait {
         return awaitAll(List.of(awaited));
       }
     } catch (RuntimeException failure) {
+      if (failure instanceof SqlException full && full.state() == SqlState.SERIALIZATION_FAILURE) {
+        // Statement by statement, they would only hold the row for longer.
+        dismiss().forEach(piece -> piece.reply().completeExceptionally(full));
+        return null;
+      }
       Reply.Why why = failure instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT;
       dismiss().forEach(piece -> piece.sendBack(why));
       return null;
