@@ -126,6 +126,15 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aCrowdOfPaymentsKeepsOneOrder() throws Exception {
+    long count = Long.getLong("simulation.count", 3);
+    long first = PaymentSeeds.CROWDS + Long.getLong("simulation.first", 0);
+    assertThat(String.join("\n", simulate(PaymentSeeds.class, first, count)))
+        .startsWith("0 of " + count + " seeds failed")
+        .contains("paid=");
+  }
+
+  @Test
   void paymentsInOnePieceKeepOneOrderThroughFlipsAndFaults() throws Exception {
     long count = Long.getLong("simulation.count", 15);
     List<String> report = simulate(PaymentSeeds.class, Long.getLong("simulation.first", 0), count);

@@ -13,6 +13,9 @@ public final class PaymentSeeds {
   /** From this seed on no payment goes statement by statement. */
   static final long ONLY_PIECES = 1L << 40;
 
+  /** From this seed to that one, so many pay that they wait as a crowd. */
+  static final long CROWDS = ONLY_PIECES / 2;
+
   private static final List<String> TABLES = List.of("accounts", "payments", "entries", "fees");
 
   private PaymentSeeds() {}
@@ -24,7 +27,7 @@ public final class PaymentSeeds {
   private static Run.Report run(long seed) {
     Storm storm = new Storm(seed);
     Journal journal = storm.journal;
-    int payers = storm.world.anyOf(List.of(2, 6));
+    int payers = seed >= CROWDS && seed < ONLY_PIECES ? 14 : storm.world.anyOf(List.of(2, 6));
     FeeLedger ledger = new FeeLedger(storm.world, journal, storm.calm, seed >= ONLY_PIECES);
     storm.add(payers, 30, ledger::pay);
     storm.add(1, 300, ledger::look);
