@@ -66,6 +66,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [One columnar reader for other programs' Parquet files](decisions/columnar-reader.md)
 - [Describing a table in a lake](decisions/lake-snapshots.md)
 - [Adopting a table in place](decisions/adoption.md)
+- [Large tables: probes, pruning, holds and decoded columns](decisions/large-tables.md)
 - [What a partition is](decisions/partitions.md)
 - [Passing a busy row on](decisions/passing-rows-on.md)
 - [Payments through flips](decisions/payments-through-flips.md)
