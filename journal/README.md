@@ -114,6 +114,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Definitions as trees](decisions/stored-trees.md)
 - [A strict majority at every group size](decisions/strict-majority.md)
 - [Taking a dead member out of the voters](decisions/dead-members.md)
+- [Answering without a controller](decisions/deputy.md)
 - [Slow and full catalog disks](decisions/slow-and-full-disks.md)
 - [A horizon for each database](decisions/horizons.md)
 - [Replacing dead blob nodes in a small cluster](decisions/blob-spares.md)

@@ -1,8 +1,11 @@
 package turntable.controlapi;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
 import turntable.net.Method;
 import turntable.net.Method.Nothing;
 
@@ -60,6 +63,13 @@ public final class ControlProtocol {
   /** Has a proxy send its OBSERVE now, and answers once that has been taken. */
   public static final Method<Nothing, Nothing> REPORT =
       Method.of("proxy.report", Nothing.class, Nothing.class);
+
+  /** As REPORT, but the proxy goes on reporting to the deputy until a controller runs. */
+  public static final Method<Nothing, Nothing> REPORT_TO_DEPUTY =
+      Method.of("proxy.reportToDeputy", Nothing.class, Nothing.class);
+
+  /** The cluster version from which engine nodes can be deputies. */
+  private static final int DEPUTY_SINCE = 7;
 
   /** Whether one of a proxy's open transactions has made a table on engine A. */
   public static final Method<Nothing, Boolean> MAKES_TABLES_ON_A =
@@ -160,4 +170,18 @@ public final class ControlProtocol {
   public record History(List<Reading> readings) {}
 
   private ControlProtocol() {}
+
+  /** The controller that works. */
+  public static Optional<Member> controllerIn(Catalog catalog) {
+    return catalog.fleet().withRole(Member.Role.CONTROLLER).stream().findFirst();
+  }
+
+  /** Who answers questions: that controller, or else an engine node as its deputy. */
+  public static Optional<Member> adviserIn(Catalog catalog) {
+    return controllerIn(catalog)
+        .or(() ->
+            catalog.fleet().engines().stream()
+                .filter(_ -> catalog.version() >= DEPUTY_SINCE)
+                .findFirst());
+  }
 }

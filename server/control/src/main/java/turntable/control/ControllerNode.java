@@ -3,7 +3,6 @@ package turntable.control;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,7 +11,6 @@ import turntable.blob.BlobStore;
 import turntable.blob.ReplicatedStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.EntryChange;
-import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.control.backup.BackupDuty;
 import turntable.control.backup.BackupKeeper;
@@ -20,29 +18,19 @@ import turntable.control.entries.EntryCache;
 import turntable.control.migration.Migrator;
 import turntable.control.migration.Pruning;
 import turntable.control.migration.UnnamedMoves;
-import turntable.control.migration.WarmUpPhase;
 import turntable.control.migration.Warmer;
-import turntable.control.shapes.Findings;
-import turntable.control.shapes.Reused;
-import turntable.control.shapes.RollCall;
 import turntable.control.shapes.ShapeArchive;
 import turntable.control.shapes.ShapeBook;
-import turntable.control.shapes.ShapeChecks;
-import turntable.control.shapes.SlowShapes;
 import turntable.control.storage.IndexChore;
 import turntable.control.storage.StorageChores;
 import turntable.control.subscription.OtherControllers;
 import turntable.control.subscription.Subscriptions;
 import turntable.control.traffic.TrafficHistory;
 import turntable.controlapi.ControlProtocol;
-import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.RecordWriter;
-import turntable.controlapi.TrafficWindow;
 import turntable.net.RpcException;
-import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
-import turntable.sql.memory.Futures;
 
 /**
  * The controller. Of several, the first live one by name works, and is the one that proxies report
@@ -53,10 +41,7 @@ public final class ControllerNode implements AutoCloseable {
 
   private final Catalog catalog;
   private final Member self;
-  private final EntryCache entries;
-  private final ShapeBook shapes;
-  private final RollCall rollCall;
-  private final Reused<Needs> recentNeeds;
+  private final Adviser adviser;
   private final StorageChores storage;
   private final BackupDuty backup;
   private final Subscriptions subscriptions;
@@ -78,38 +63,12 @@ public final class ControllerNode implements AutoCloseable {
 
     this.catalog = catalog;
     this.self = self;
-    entries = new EntryCache(catalog, firstDatabase);
-    rollCall = new RollCall(transport, catalog);
-    ShapeChecks checks = new ShapeChecks(transport, catalog);
-    transport.serveBlocking(ControlProtocol.CHECKING, _ -> checks.progress());
-    RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
-    shapes = new ShapeBook(store, entries, checks, records);
-    TrafficWindow traffic = new TrafficWindow();
-    SlowShapes slow = new SlowShapes(shapes, entries);
-    transport.serveBlocking(ControlProtocol.SLOWDOWNS, slow::matching);
-    WarmUpPhase stage = new WarmUpPhase(traffic);
-    transport.serveBlocking(
-        ControlProtocol.OBSERVE,
-        seen -> {
-          traffic.add(seen.traffic());
-          slow.hear(seen.slow());
-          return shapes.observe(seen, stage.report(seen.rehearsed()));
-        });
-    transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
-    Findings findings = new Findings(entries, shapes, rollCall, checks, records);
-    recentNeeds = new Reused<>(findings::needs, System::nanoTime);
-    Reused<Progress> recentProgress = new Reused<>(findings::progress, System::nanoTime);
-    transport.serveBlocking(ControlProtocol.READINESS, findings::readiness);
-    transport.serveBlocking(ControlProtocol.DRY_RUN, findings::dryRun);
-    transport.serveBlocking(ControlProtocol.READINESS_BY_ID, findings::readiness);
-    transport.serveBlocking(ControlProtocol.NEEDS, _ -> findings.needs());
-    transport.serveBlocking(ControlProtocol.RECENT_NEEDS, _ -> recentNeeds.get());
-    transport.serveBlocking(ControlProtocol.RECENT_PROGRESS, _ -> recentProgress.get());
-    transport.serveBlocking(ControlProtocol.REMEMBER, shapes::remember);
-    transport.serveBlocking(ControlProtocol.DISMISS, this::dismiss);
-    TrafficHistory history = new TrafficHistory();
-    transport.serveBlocking(ControlProtocol.HISTORY, _ -> history.all());
-    every(TrafficHistory.STEP, "traffic history", () -> history.add(traffic.recent()));
+    adviser = new Adviser(transport, catalog, store, firstDatabase);
+    Adviser.serve(transport, () -> adviser, () -> adviser);
+    EntryCache entries = adviser.entries;
+    RecordWriter records = adviser.records;
+    ShapeBook shapes = adviser.shapes;
+    every(TrafficHistory.STEP, "traffic history", adviser::noteTraffic);
     catalog.join(self, () -> Long.MAX_VALUE);
     Migrator migrator =
         new Migrator(
@@ -117,9 +76,9 @@ public final class ControllerNode implements AutoCloseable {
             entries,
             records,
             new Warmer(transport, catalog),
-            traffic,
-            slow,
-            stage,
+            adviser.traffic,
+            adviser.slow,
+            adviser.stage,
             tables -> shapes.survey(tables, Duration.ZERO));
     UnnamedMoves unnamed = new UnnamedMoves(entries, records);
     every(
@@ -129,10 +88,10 @@ public final class ControllerNode implements AutoCloseable {
           unnamed.nameOnce();
           migrator.runIfAsked();
         });
-    every(Duration.ofMinutes(10), "pruning records", () -> prune(records));
+    every(Duration.ofMinutes(10), "pruning records", () -> prune(entries, records));
     every(IndexChore.PAUSE, "building indexes", new IndexChore(transport, catalog, entries)::run);
     every(Duration.ofSeconds(1), "collecting needs", shapes::collectNotes);
-    every(Duration.ofSeconds(30), "saving shapes", shapes::save);
+    every(Adviser.SAVE_EVERY, "saving shapes", shapes::save);
     subscriptions =
         new Subscriptions(
             transport, entries, records, proxies, new OtherControllers(transport, catalog, self));
@@ -189,25 +148,15 @@ public final class ControllerNode implements AutoCloseable {
   }
 
   public boolean isActive() {
-    return catalog.fleet().withRole(Member.Role.CONTROLLER).stream()
-        .limit(1)
-        .anyMatch(self::equals);
+    return ControlProtocol.controllerIn(catalog).filter(self::equals).isPresent();
   }
 
-  private void prune(RecordWriter records) {
+  private static void prune(EntryCache entries, RecordWriter records) {
     entries.refresh();
     List<EntryChange> drops = Pruning.DEFAULT.drops(entries.records().toList());
     if (!drops.isEmpty()) {
       records.commit(drops.toArray(EntryChange[]::new));
     }
-  }
-
-  private boolean dismiss(long id) {
-    // A run from before the dismissal must not bring the row back.
-    rollCall.hearProxies();
-    boolean known = shapes.dismiss(id);
-    recentNeeds.forget();
-    return known;
   }
 
   /** The objects that the controller keeps in the blob store. */
@@ -219,9 +168,7 @@ public final class ControllerNode implements AutoCloseable {
   public void leave(Consumer<String> waitingFor) {
     subscriptions.awaitCommands(waitingFor);
     if (isActive()) {
-      Futures.awaitFor(
-          CompletableFuture.runAsync(shapes::save, Thread::startVirtualThread),
-          TimeLimits.SILENCE.toNanos());
+      adviser.saveBeforeLeaving();
     }
     backup.leave();
   }

@@ -8,6 +8,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.control.ControllerNode;
+import turntable.control.Deputy;
 import turntable.engine.EngineNode;
 import turntable.engine.Joining;
 import turntable.net.Deadline;
@@ -58,7 +59,8 @@ interface Duties {
     }
   }
 
-  record OfEngine(EngineNode engine, @Nullable Joining joining, Catalog catalog, Member self)
+  record OfEngine(
+      EngineNode engine, Deputy deputy, @Nullable Joining joining, Catalog catalog, Member self)
       implements Duties {
     /** A node that cannot keep up by then leaves the rest of its tables to its peers for now. */
     private static final Duration MAX_WAVES_WAIT = Duration.ofSeconds(25);
@@ -79,6 +81,7 @@ interface Duties {
         joining.stop();
       }
       engine.leave(waitingFor);
+      deputy.leave();
     }
   }
 }

@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import turntable.adoption.Cluster;
 import turntable.adoption.Follower;
+import turntable.adoption.LakeAccess;
+import turntable.adoption.Unwatched;
 import turntable.blob.BlobNode;
 import turntable.blob.BlobStore;
 import turntable.blob.Refill;
@@ -33,6 +35,7 @@ import turntable.catalog.store.SightingFiles;
 import turntable.cli.monitor.Metrics;
 import turntable.cli.monitor.Monitor;
 import turntable.control.ControllerNode;
+import turntable.control.Deputy;
 import turntable.control.backup.BackupKeeper;
 import turntable.control.backup.Shipper;
 import turntable.control.console.Console;
@@ -208,6 +211,7 @@ public final class Node implements AutoCloseable {
                 new WriterFlushes(transport, catalog)))
             .start();
         WriterFlushes.serve(transport, tables);
+        Deputy deputy = deputy(catalog, store, member);
         EngineNode engine =
             own(
                 new EngineNode(
@@ -218,7 +222,7 @@ public final class Node implements AutoCloseable {
                     EngineNode.Settings.defaults(member)
                         .withBatchAnswers(spark().roomForAnswers())));
         monitor.add(page -> Metrics.ofEngine(page, engine));
-        duties = new Duties.OfEngine(engine, joining, catalog, member);
+        duties = new Duties.OfEngine(engine, deputy, joining, catalog, member);
       }
       case PROXY -> {
         ProxyNode proxy =
@@ -393,6 +397,18 @@ public final class Node implements AutoCloseable {
         LOG.info("waiting for the catalog: {}", e.getMessage());
       }
     }
+  }
+
+  private Deputy deputy(Catalog catalog, BlobStore store, Member member) {
+    LakeAccess lakes = own(directory.openLakes(catalog));
+    return own(
+        new Deputy(
+            transport,
+            catalog,
+            store,
+            member,
+            cluster.database(),
+            () -> new Unwatched(new Cluster(catalog, store, lakes))::status));
   }
 
   private SparkNodes spark() {

@@ -15,6 +15,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Room;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.Subscription;
 import turntable.controlapi.TableName;
@@ -36,6 +37,8 @@ public final class EntryCache {
   private final Map<Long, Entry> objects = new HashMap<>();
   private final Map<Long, Entry> records = new HashMap<>();
   private long definitionsAt;
+  private long weighedAt;
+  private long weight;
 
   public EntryCache(Catalog catalog, String firstDatabase) {
     this.firstDatabase = firstDatabase;
@@ -71,6 +74,15 @@ public final class EntryCache {
 
   public synchronized long definitionsAt() {
     return definitionsAt;
+  }
+
+  /** About how many bytes of the heap it takes. */
+  public synchronized long weight() {
+    if (weighedAt != definitionsAt) {
+      weighedAt = definitionsAt;
+      weight = Stream.concat(objects.values().stream(), records()).mapToLong(Room::weightOf).sum();
+    }
+    return weight;
   }
 
   /** Every entry but the records, by id. */

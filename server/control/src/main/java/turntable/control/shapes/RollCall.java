@@ -28,6 +28,11 @@ public record RollCall(Transport transport, Catalog catalog) {
     return ask(Member.Role.PROXY, ControlProtocol.REPORT, (_, _) -> {});
   }
 
+  /** For a deputy: has each proxy report now, and from now on. */
+  public void enlistProxies() {
+    ask(Member.Role.PROXY, ControlProtocol.REPORT_TO_DEPUTY, (_, _) -> {});
+  }
+
   /** Names the proxies that have uncommitted tables on engine A. Returns the silent ones. */
   List<String> hearOfNewTables(Consumer<String> busy) {
     return ask(

@@ -120,6 +120,11 @@ public final class ShapeBook {
     return true;
   }
 
+  /** About how many bytes of the heap it takes. */
+  public long weight() {
+    return registry.weight();
+  }
+
   public void save() {
     archive.saveIfChanged();
   }

@@ -94,6 +94,10 @@ final class ShapeRegistry {
     this.maxWeight = maxWeight;
   }
 
+  synchronized long weight() {
+    return weight;
+  }
+
   private static long weightOf(@Nullable KnownShape shape) {
     return shape == null
         ? 0

@@ -1,7 +1,10 @@
 package turntable.proxy.admin;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
@@ -15,7 +18,7 @@ import turntable.net.Transport;
 import turntable.proxy.dispatch.fleet.Errand;
 import turntable.proxy.dispatch.retry.RetryBudget;
 
-/** Puts questions to the controller. */
+/** Puts questions to the controller, or to its deputy while none runs. */
 public record ControllerClient(Transport transport, Catalog catalog) {
   /** It may have to check every table first. Only its progress keeps a statement waiting. */
   private static final Duration LONGEST_WORK = Duration.ofHours(1);
@@ -25,11 +28,24 @@ public record ControllerClient(Transport transport, Catalog catalog) {
 
   /** Every question can be asked twice, so one that meets a restart goes to the next controller. */
   <Q, R> R ask(Method<Q, R> method, Q request) {
+    return ask(() -> find(ControlProtocol::adviserIn), method, request);
+  }
+
+  /** For work that no deputy does. */
+  Address findAnswering() {
+    Supplier<Address> controller = () -> find(ControlProtocol::controllerIn);
+    // A frozen controller stays in this proxy's fleet for a moment, and would leave the work in
+    // doubt.
+    ask(controller, ControlProtocol.CHECKING, Method.NOTHING);
+    return controller.get();
+  }
+
+  private <Q, R> R ask(Supplier<Address> whom, Method<Q, R> method, Q request) {
     try (RetryBudget budget = RetryBudget.resume()) {
       for (int failures = 0; ; ) {
         Deadline lasting = Deadline.after(TimeLimits.STATEMENT);
         try {
-          return askOnce(method, request, failures < BELIEVED_ATTEMPTS);
+          return askOnce(whom.get(), method, request, failures < BELIEVED_ATTEMPTS);
         } catch (RpcException failure) {
           failures = lasting.passed() ? 0 : failures + 1;
           budget.backOff("no controller is running, or it cannot answer: " + failure.getMessage());
@@ -38,19 +54,15 @@ public record ControllerClient(Transport transport, Catalog catalog) {
     }
   }
 
-  private <Q, R> R askOnce(Method<Q, R> method, Q request, boolean believed) {
-    Address controller = find();
+  private <Q, R> R askOnce(Address controller, Method<Q, R> method, Q request, boolean believed) {
     return await(
         controller,
         transport.call(controller, method, request, Deadline.after(LONGEST_WORK)),
         checked -> believed ? checked : 0L);
   }
 
-  Address find() {
-    return Errand.awaitNode(
-            () -> catalog.fleet().withRole(Member.Role.CONTROLLER).stream().findFirst(),
-            "no controller is running")
-        .address();
+  private Address find(Function<Catalog, Optional<Member>> choice) {
+    return Errand.awaitNode(() -> choice.apply(catalog), "no controller is running").address();
   }
 
   /** Waits as long as {@code progress} makes a new number of each of the controller's reports. */

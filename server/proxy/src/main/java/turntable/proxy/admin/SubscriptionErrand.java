@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.Subscription;
 import turntable.controlapi.Subscription.Answer;
 import turntable.net.Address;
@@ -32,10 +31,7 @@ final class SubscriptionErrand {
       ControllerClient client, Method<Subscription, Answer> method, Subscription subscription) {
     this.client = client;
     id = subscription.id();
-    // A frozen controller stays in this proxy's fleet for a moment, and would leave the work in
-    // doubt.
-    client.ask(ControlProtocol.CHECKING, Method.NOTHING);
-    controller = client.find();
+    controller = client.findAnswering();
     // Or the work would go on if this proxy died before it first asked for progress.
     client.transport().send(controller, Subscription.STILL_WANTED, id);
     answer =

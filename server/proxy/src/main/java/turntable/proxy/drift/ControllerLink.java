@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,9 @@ final class ControllerLink {
   private long batch;
   private long verdictsSeen;
 
+  /** A deputy gets reports only once it has asked for them, since they cost it memory. */
+  private volatile boolean deputyListens;
+
   ControllerLink(
       Transport transport,
       Catalog catalog,
@@ -63,9 +67,21 @@ final class ControllerLink {
   /** A controller that has just started may ask for a report before this proxy has heard of it. */
   void awaitController() {
     for (Deadline deadline = Deadline.after(MAX_WAIT);
-        catalog.fleet().withRole(Member.Role.CONTROLLER).isEmpty() && !deadline.passed(); ) {
+        listener().isEmpty() && !deadline.passed(); ) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
+  }
+
+  void reportToDeputy() {
+    deputyListens = true;
+  }
+
+  private Optional<Member> listener() {
+    Optional<Member> controller = ControlProtocol.controllerIn(catalog);
+    if (controller.isPresent()) {
+      deputyListens = false;
+    }
+    return deputyListens ? ControlProtocol.adviserIn(catalog) : controller;
   }
 
   /** Returns once the controller has all the runs so far, or throws RpcException. */
@@ -79,10 +95,10 @@ final class ControllerLink {
   }
 
   private void send(long builds) {
-    List<Member> controllers = catalog.fleet().withRole(Member.Role.CONTROLLER);
+    Optional<Member> listener = listener();
     Traffic traffic = meter.take();
     flips.note(traffic);
-    if (controllers.isEmpty()) {
+    if (listener.isEmpty()) {
       throw new RpcException(RpcException.Reason.NOT_SENT, "no controller is running");
     }
     // Uses first: the shape of each is then already among the changes.
@@ -106,10 +122,7 @@ final class ControllerLink {
     Verdicts verdicts =
         Transport.await(
             transport.call(
-                controllers.getFirst().address(),
-                ControlProtocol.OBSERVE,
-                seen,
-                Deadline.after(MAX_WAIT)));
+                listener.get().address(), ControlProtocol.OBSERVE, seen, Deadline.after(MAX_WAIT)));
     rehearsal.ask(verdicts.rehearse());
     untoldShapes.clear();
     untoldUses.clear();

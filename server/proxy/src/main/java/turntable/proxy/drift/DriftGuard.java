@@ -116,6 +116,12 @@ public final class DriftGuard implements AutoCloseable {
         key -> Optional.ofNullable(shapes.find(key)).map(watch -> watch.signsOfB.get()).orElse(0L));
     transport.serveBlocking(ControlProtocol.REPORT, _ -> report(link));
     transport.serveBlocking(
+        ControlProtocol.REPORT_TO_DEPUTY,
+        _ -> {
+          link.reportToDeputy();
+          return report(link);
+        });
+    transport.serveBlocking(
         ControlProtocol.SAMPLE_NOW,
         seconds -> {
           sampler.catchUp(

@@ -124,6 +124,42 @@ class NeedsTest {
   }
 
   @Test
+  void everyViewIsAnsweredWhileNoControllerRuns() throws SQLException {
+    String rows = "SELECT application, runs" + NEEDS + "WHERE kind = 'statement' ORDER BY 1";
+    String held = "SELECT table_name FROM turntable.blockers ORDER BY 1";
+    send("billing", "DELETE", "t1");
+    sql.await(rows, "billing|1", "SELECT 1");
+    cluster.stop("controller-1");
+    send("payouts", "DELETE", "t2");
+
+    assertThat(sql.run(held)).isEqualTo("t1\nt2");
+    assertThat(sql.run(rows)).isEqualTo("billing|1\npayouts|1");
+    String views = "SELECT viewname FROM pg_views WHERE schemaname = 'turntable'";
+    assertThat(sql.run(views).lines())
+        .contains("traffic", "progress", "evidence")
+        .allSatisfy(view -> sql.run("SELECT count(*) FROM turntable." + view));
+    sql.run("CALL turntable.readiness('*')");
+    dismiss("application = 'billing'");
+
+    send("payouts", "DELETE", "t2");
+    assertThat(sql.run(rows)).isEqualTo("payouts|2");
+
+    sql.run("CREATE TABLE t3 (v float8)");
+    sql.run("SELECT max(v) FROM t3");
+    String seen = "SELECT shapes_seen FROM turntable.evidence WHERE table_name = 't3'";
+    assertThat(sql.run(seen)).isEqualTo("1");
+    cluster.start("controller-1");
+    sql.await(seen, "1", "SELECT 1");
+    assertThat(sql.run(rows)).isEqualTo("payouts|2");
+
+    cluster.stop("controller-1");
+    send("refunds", "DELETE", "t3");
+    assertThat(sql.run(held)).isEqualTo("t2\nt3");
+    cluster.stop("engine-a-1");
+    assertThat(sql.run(held)).isEqualTo("t2\nt3");
+  }
+
+  @Test
   void workThatBeganOnEngineAIsListedUntilItEnds() throws SQLException {
     sql.run("ALTER TABLE t1 SET ENGINE a");
     sql.run("INSERT INTO t1 SELECT generate_series(1, 50000)");
