@@ -18,3 +18,12 @@ Two advisers could already overlap, and merge what each has saved in the blob st
 **Still a controller's.** The commands of subscriptions get `40001` without one, since they are its lasting work. A migration waits. Like a new controller, a deputy knows no traffic from before it was first asked.
 
 **Test.** `NeedsTest.everyViewIsAnsweredWhileNoControllerRuns`, which failed with that error before.
+
+## What a model tester found
+
+| Find | Fix |
+| --- | --- |
+| A controller was frozen while another dismissed a row. It thawed, took the next run for one of a listed row, saved nothing, and was killed. `needs_engine_a` then lacked that row for good. Two controllers could do the same. | A proxy's note of a run is now always saved before it is dropped (`ShapeBookTest`). That is one small file a second at most. |
+| A table that had been taken over showed an error, which there means that its source has changed. A subscription that had failed showed none. | Only followed tables and subscriptions say that no controller runs. |
+
+It checked 1,132 answers and 419 dismissals through 24 kills, stops and freezes. A row's count of runs was once one too high, since a report was sent again to the deputy.

@@ -1,7 +1,6 @@
 package turntable.control;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.control.entries.EntryCache;
 import turntable.control.traffic.TrafficHistory;
 import turntable.controlapi.Adoption;
 import turntable.controlapi.ControlProtocol;
@@ -55,8 +55,16 @@ public final class Deputy implements AutoCloseable {
         () -> new Term(new Adviser(transport, catalog, store, firstDatabase), adoptions.get());
     Adviser.serve(transport, () -> take().adviser(), this::informed);
     transport.serveBlocking(Adoption.STATUS, ids -> take().adoptions().apply(ids));
-    // Only a controller runs subscriptions.
-    transport.serveBlocking(Subscription.STATUS, _ -> new Subscription.Statuses(List.of()));
+    transport.serveBlocking(Subscription.STATUS, _ -> subscriptions(take().adviser().entries));
+  }
+
+  private static Subscription.Statuses subscriptions(EntryCache entries) {
+    String why = "no controller is running, so nothing is applied";
+    entries.refresh();
+    return new Subscription.Statuses(
+        Subscription.TYPE.readAll(entries.records()).stream()
+            .map(each -> new Subscription.Status(each.id(), "waiting", 0, 0, "", null, why))
+            .toList());
   }
 
   private Adviser informed() {

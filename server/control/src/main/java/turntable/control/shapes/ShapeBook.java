@@ -78,6 +78,9 @@ public final class ShapeBook {
       remember(need.shape(), need.tableIds(), fresh ? List.of(need.runs()) : List.of());
     }
     if (!left.isEmpty()) {
+      // A row that is listed here may have been dismissed by whoever answered meanwhile.
+      left.forEach(entry -> registry.noteMoreUse(NeedNote.TYPE.read(entry).shape().key()));
+      archive.saveNeeds();
       records.commit(
           left.stream()
               .map(entry -> new EntryChange.Drop(entry.id(), EntryChange.Drop.IF_PRESENT))
