@@ -47,3 +47,7 @@ The launcher now makes them before `restart` and `demo`, and before a checkout's
 ## What stands in the way
 
 JDK 25 stores profiles but no compiled code, so each process pays for its compiler again. A new proxy has no plans, and nothing passes it the busy ones. `cold-cluster` stays open.
+
+## A restart at a light load
+
+Eleven nodes on those four cores were all restarted, in 131 s, under 500 statements a second on 200 connections. None of 79,625 failed, and the longest short statement in the timed part took 104 ms. That is one run, at far less than the load that showed 2.8 s.
