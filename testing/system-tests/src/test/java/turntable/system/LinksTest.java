@@ -38,7 +38,7 @@ class LinksTest {
   @Test
   void everyPageThatTheCodeNamesExists() throws IOException {
     List<String> mentions = new ArrayList<>();
-    for (Path file : files(".*\\.(java|yml|sh|py|js|html|pml)")) {
+    for (Path file : files(".*\\.(java|yml|sh|py|js|html|pml)|run|plan")) {
       mentions.addAll(matches(MENTION, Files.readString(file)));
     }
     assertThat(mentions)
