@@ -26,6 +26,10 @@ public final class Seating {
   private static final long ROUND_NANOS = Long.getLong("turntable.roundMicros", 1_000) * 1_000;
 
   private static final int MAX_STRETCH = 4;
+
+  /** A round lets its statements in all at once, while the last one's are still under way. */
+  private static final int LEAST_CROWDING = 2;
+
   private static final long PATIENT_NANOS = 10_000_000;
   private static final long WINDOW_NANOS = 50_000_000;
 
@@ -77,7 +81,7 @@ public final class Seating {
               i < gathered
                   ? new Loop.Pace(
                       ROUND_NANOS * Math.min(gathered, MAX_STRETCH),
-                      loops.size() / gathered,
+                      Math.max(LEAST_CROWDING, loops.size() / gathered),
                       Deadline.after(ROUNDS_LAST))
                   : null);
     }

@@ -97,6 +97,8 @@ public final class Desk implements ClientRequest.Meanings {
   private @Nullable Entries entries;
 
   private long answeredAt = System.nanoTime();
+  private long transactionArrivedAt = answeredAt;
+  private long lastTransactionNanos;
   private Miss miss = Miss.SESSION;
   private @Nullable Lesson lesson;
   private @Nullable Begun begun;
@@ -177,6 +179,19 @@ public final class Desk implements ClientRequest.Meanings {
     return answeredAt;
   }
 
+  /**
+   * For how long the client counts as having rested, if a transaction's first message came then.
+   * Part of its last wait counts, as a round adds little to a long one. In a backlog no one rests,
+   * and rounds would otherwise end just when they save the most.
+   */
+  public long restBefore(long arrivedAt) {
+    if (arrivedAt != transactionArrivedAt) {
+      lastTransactionNanos = answeredAt - transactionArrivedAt;
+      transactionArrivedAt = arrivedAt;
+    }
+    return arrivedAt - answeredAt + lastTransactionNanos / 4;
+  }
+
   public @Nullable Begun takeBegun() {
     Begun taken = begun;
     begun = null;
@@ -250,7 +265,7 @@ public final class Desk implements ClientRequest.Meanings {
     if (begins && !settings.defaultIsolation().equals("read committed")) {
       throw new MissedException(Miss.SESSION);
     }
-    if (!transaction.inBlock() && !connection.seat().staysAfter(request.arrivedAt - answeredAt)) {
+    if (!transaction.inBlock() && !connection.seat().staysAfter(restBefore(request.arrivedAt))) {
       throw new MissedException(Miss.SEAT);
     }
     return request;

@@ -301,7 +301,7 @@ final class Conversation {
     }
     long arrivedAt = inbox.peek().arrivedAt();
     if (rests) {
-      connection.seat().returnAfter(arrivedAt - desk.answeredAt());
+      connection.seat().returnAfter(desk.restBefore(arrivedAt));
     }
     return connection.take();
   }
