@@ -79,3 +79,46 @@ Reads now go in batches, and untidy payments are in the mix. One machine cannot 
 8. With a load balancer beside each generator, how long do a lost zone's clients wait?
 
 It takes 120 cores, and 48 for six generators.
+
+## The third run: reads in batches
+
+The same 120 cores, with 40,000 tables, a tenth of the rows, 9,000 connections and TLS. Each of six generators had an HAProxy that preferred its zone. Writes did not yet go in batches.
+These are single runs with no long jobs. The hosts withheld up to half of some machines' time, and an idle round trip took 2 ms. Cells are p50 / p99 in ms, over all generators.
+
+| Statements/s | Reads | Writes | Payments |
+| --- | --- | --- | --- |
+| 30,000 | 18 / 65 | 41 / 118 | 56 / 312 |
+| 45,000 | 34 / 149 | 71 / 1,894 | 239 / 2,330 |
+| 60,000 | Fell behind | Some never served | Fell behind |
+
+**The prediction was wrong: batches gained nothing here.** Seven statements in eight ran in one, and at 30,000/s a proxy's loops used 1.1 cores of its 8. But processors were never the limit.
+**The busiest row filled at about 45,000/s,** sooner than in the second run, whose payments were tidy and whose hosts were other ones. Its waiters then took every connection, so reads went unserved too.
+
+| At 30,000/s | What clients saw |
+| --- | --- |
+| The leader's zone was cut off and lost its power, and started again after 26 s | Other zones' reads waited 1.5 s at most. That zone's clients reached another within 5 s, against 28 s without a load balancer. The busiest row's queue took 50 s to clear, with waits of up to 18 s. Everything was served. |
+| The move, 75 s, begun three minutes after that zone's nodes had started | **It failed.** The busiest row filled in its first seconds, and 30 s later had the connections. Over 48,000 statements were never served. |
+
+No answer was wrong and no write lost, in any generator whose report we read. One's report of the move had not come when the machines were given back. They cost 58 core-hours.
+
+### Where that row's time goes
+
+`testing/benchmarks/busy-row.sh` shows the limit on one machine in 90 s. It sends that row's traffic alone, with three writers and a round trip of 6 ms. These runs had 60 clients and no pause, on shared cores.
+
+| What the row gets | Transfers a second | The row's time for each |
+| --- | --- | --- |
+| Only transfers that go statement by statement | 22 | 45 ms, or seven trips |
+| Those, with lone updates between them | 15 | 65 ms, since each first waits for the updates before it to commit |
+| Only transfers in one piece, each to a table of its own | 120 | 8 ms: in a queue, a piece keeps the row while it asks its partner |
+| Those, with lone updates between them | 82 | 12 ms |
+| The peak day's mix | 45 | 58% statement by statement, and 40% pieces |
+
+A deeper queue serves no more: 47 a second with 200 clients. At 45,000 statements/s the row gets 43. With all the rows it would get a third fewer.
+
+**What stands in the way of S5** is this row, and not processors, packets or the log. Three changes could lift it, and none is built:
+
+1. A piece near the head of the queue asks its partner ahead, and gives the partner's locks up as soon as anyone wants them. That could free 40% of the row's time.
+2. Holders that go statement by statement follow each other, so that only the first waits for earlier commits. That could free 18%.
+3. Their seven trips come down to the five that their client's messages and the commit need.
+
+Together they would make about 140 transfers a second at this round trip, or 220,000 statements/s with all the rows. That is an estimate.

@@ -20,7 +20,7 @@ usage() {
 }
 
 start_cluster() {
-  "$TURNTABLE" up --dir "$1" --port "$PORT" --memory "${MEMORY:-0}" --detach >/dev/null
+  "$TURNTABLE" up --dir "$1" --port "$PORT" --memory "${MEMORY:-0}" --detach "${@:2}" >/dev/null
   # shellcheck source=/dev/null
   . "$1/env"
 }
