@@ -122,6 +122,7 @@ public final class EngineNode implements AutoCloseable {
             services, settings.self(), writer.transactions().writers(), jobs, writer.leases());
     serve(transport, tables);
     new ReadBatches(services, costs).serve(transport, queries.computesElsewhere());
+    new WriteBatches(services, jobs, writer, costs).serve(transport);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);
       services.batchStart().listen(transport);

@@ -29,8 +29,8 @@ import turntable.sql.memory.Effort;
 import turntable.table.Failures;
 
 /**
- * The requests under way on this node. Each runs on a virtual thread, and each failure becomes a
- * reply.
+ * The requests under way on this node. Each runs on a virtual thread, its own or its batch's, and
+ * each failure becomes a reply.
  */
 final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
@@ -41,12 +41,7 @@ final class Jobs {
 
   CompletableFuture<Reply> start(
       Request request, @Nullable LongConsumer timer, Function<Job, CompletableFuture<Reply>> work) {
-    Job job = new Job(request);
-    job.memory().pauseBy(job::checkCancelled);
-    if (request.work() instanceof Request.Write write) {
-      job.queueing().setStatementTime(write.call().statementTime());
-    }
-    running.put(job.id(), job);
+    Job job = register(request);
     Function<Job, CompletableFuture<Reply>> counted =
         _ -> job.memory().computing(() -> work.apply(job));
     if (!request.terms().traced()) {
@@ -61,6 +56,22 @@ final class Jobs {
         });
   }
 
+  /** Runs a job that is registered on the calling thread, until its work leaves to a future. */
+  void runHere(Job job, Function<Job, CompletableFuture<Reply>> work, Consumer<Reply> answer) {
+    answer(job, _ -> job.memory().computing(() -> work.apply(job)), answer);
+  }
+
+  /** From now on it can be probed and cancelled. */
+  Job register(Request request) {
+    Job job = new Job(request);
+    job.memory().pauseBy(job::checkCancelled);
+    if (request.work() instanceof Request.Write write) {
+      job.queueing().setStatementTime(write.call().statementTime());
+    }
+    running.put(job.id(), job);
+    return job;
+  }
+
   CompletableFuture<Reply> fetch(long id) {
     Job job = running.get(id);
     return job == null
@@ -73,29 +84,32 @@ final class Jobs {
     CompletableFuture<Reply> answered = new CompletableFuture<>();
     EagerThreads.unstarted(
             "request",
-            () -> {
-              var _ =
-                  attempt(job, work)
-                      .exceptionally(Jobs::explain)
-                      .thenAccept(reply -> {
-                        if (reply instanceof Reply.Again || reply instanceof Reply.Failed) {
-                          job.cancel();
-                        }
-                        if (reply instanceof Reply.Again) {
-                          job.queueing().noteSentBack();
-                        }
-                        if (!job.hasMoreRows()) {
-                          running.remove(job.id());
-                          job.finish();
-                        }
-                        answered.complete(job.withTimes(job.withDraws(reply)));
-                      });
-            },
+            () -> answer(job, work, answered::complete),
             timer,
             job.onlyReads(),
             job.terms().share())
         .start();
     return answered;
+  }
+
+  private void answer(
+      Job job, Function<Job, CompletableFuture<Reply>> work, Consumer<Reply> answer) {
+    var _ =
+        attempt(job, work)
+            .exceptionally(Jobs::explain)
+            .thenAccept(reply -> {
+              if (reply instanceof Reply.Again || reply instanceof Reply.Failed) {
+                job.cancel();
+              }
+              if (reply instanceof Reply.Again) {
+                job.queueing().noteSentBack();
+              }
+              if (!job.hasMoreRows()) {
+                running.remove(job.id());
+                job.finish();
+              }
+              answer.accept(job.withTimes(job.withDraws(reply)));
+            });
   }
 
   private static CompletableFuture<Reply> attempt(

@@ -24,8 +24,13 @@ public final class Premises {
 
   private Premises(Entries entries, boolean everything) {
     this.definitionsAt = entries.definitionsAt();
-    this.still = entries.ageNanos() > STILL_NANOS;
+    this.still = areStill(entries);
     this.everything = everything;
+  }
+
+  /** Whether none has changed for a while, so that none is likely to during a commit. */
+  public static boolean areStill(Entries entries) {
+    return entries.ageNanos() > STILL_NANOS;
   }
 
   /** The decision may look committed entries up by id and by name. Listings are not noted. */

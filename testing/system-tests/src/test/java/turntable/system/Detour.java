@@ -22,7 +22,10 @@ public enum Detour {
   /** Each table has a check that calls a function. */
   CHECK,
   /** Each lone query is sent three times, so that its last run can be in a batch. */
-  REPEATED;
+  REPEATED,
+
+  /** Each lone write first runs in a transaction that is rolled back, and so can be in a batch. */
+  REHEARSED;
 
   /** Those that {@code -Ddetours} matches, or all. */
   public static List<Detour> chosen() {

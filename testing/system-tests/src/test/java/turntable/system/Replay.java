@@ -18,6 +18,7 @@ import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.Parser;
 import org.postgresql.core.QueryExecutor;
+import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.PreferQueryMode;
 
 /** Sends requests by a detour, and returns only the results of their own statements. */
@@ -75,7 +76,7 @@ public final class Replay {
   /** What must be defined before these requests are sent. */
   public List<String> definitions(Stream<String> requests) {
     return switch (detour) {
-      case PREPARED, PIPELINE, BINARY, CURSOR, REPEATED -> List.of();
+      case PREPARED, PIPELINE, BINARY, CURSOR, REPEATED, REHEARSED -> List.of();
       case AFTER_PREPARE -> List.of("CREATE TABLE " + schema + ".idle (id int)");
       case TRIGGER ->
           List.of(
@@ -136,6 +137,12 @@ public final class Replay {
           statement.execute(all.getFirst().sql());
         }
       }
+      if (detour == Detour.REHEARSED
+          && all.size() == 1
+          && has(WRITE, all.getFirst().sql())
+          && driver.getTransactionState() == TransactionState.IDLE) {
+        rehearse(all.getFirst().sql(), statement);
+      }
       boolean hasRows =
           statement.execute(all.stream().map(Sent::sql).collect(Collectors.joining("\n;")));
       List<String> results = new ArrayList<>();
@@ -152,6 +159,16 @@ public final class Replay {
     } finally {
       driver.setPreferQueryMode(PreferQueryMode.EXTENDED);
     }
+  }
+
+  private static void rehearse(String write, Statement statement) throws SQLException {
+    statement.execute("BEGIN");
+    try {
+      statement.execute(write);
+    } catch (SQLException _) {
+      // The run that counts will tell.
+    }
+    statement.execute("ROLLBACK");
   }
 
   private static String read(ResultSet rows, Reader reader) throws SQLException {

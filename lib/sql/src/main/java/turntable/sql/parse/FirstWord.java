@@ -13,9 +13,4 @@ public final class FirstWord {
     String word = new Lexer(text).next().symbol();
     return OF_QUERIES.contains(word) || OF_WRITES.contains(word);
   }
-
-  /** A statement that starts with WITH may still write. */
-  public static boolean startsQuery(String text) {
-    return OF_QUERIES.contains(new Lexer(text).next().symbol());
-  }
 }

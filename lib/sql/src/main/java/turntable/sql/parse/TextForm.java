@@ -32,6 +32,8 @@ public final class TextForm {
 
   private static final int FROM = packed("from");
   private static final int JOIN = packed("join");
+  private static final int INTO = packed("into");
+  private static final int END_OF_UPDATE = packed("date");
 
   /** With fewer digits, a whole number is an integer whatever its sign. */
   private static final int DIGITS_OF_INTEGER = 10;
@@ -63,9 +65,10 @@ public final class TextForm {
    * Null if a literal is not spelled plainly.
    *
    * @param lifted its shape, if its literals are to be holes
+   * @param plain the text that is bound for it, which has parameters for those
    */
-  public static @Nullable TextForm of(String text, @Nullable Shape lifted, Stencil.Tables tables) {
-    String plain = lifted == null ? text : lifted.key().text();
+  public static @Nullable TextForm of(
+      String text, @Nullable Shape lifted, String plain, Stencil.Tables tables) {
     List<Shape.Span> names = namesIn(text, tables);
     List<Shape.Span> sharedNames = namesIn(plain, tables);
     SortedMap<Shape.Span, Hole> holes = new TreeMap<>(Comparator.comparingInt(Shape.Span::start));
@@ -105,7 +108,7 @@ public final class TextForm {
       if (end < 0
           || !text.startsWith(pieces[i], end)
           || charAt(text, at - 1) > ' '
-          || (charAt(text, end) > ' ' && ",;)".indexOf(text.charAt(end)) < 0)) {
+          || (charAt(text, end) > ' ' && ",;()".indexOf(text.charAt(end)) < 0)) {
         return List.of();
       }
       spans.add(new Shape.Span(at, end));
@@ -136,7 +139,7 @@ public final class TextForm {
       } else if (!isDigit(next)) {
         hash = 31 * hash + next;
         lastFour = (lastFour << Byte.SIZE) | ((next | ' ') & 0xff);
-        if (lastFour == FROM || lastFour == JOIN) {
+        if (lastFour == FROM || lastFour == JOIN || lastFour == INTO || lastFour == END_OF_UPDATE) {
           while (charAt(text, at) > 0 && charAt(text, at) <= ' ') {
             at++;
           }
@@ -264,6 +267,6 @@ public final class TextForm {
   }
 
   public boolean isLike(TextForm other) {
-    return fixed.equals(other.fixed) && holes.equals(other.holes);
+    return fixed.equals(other.fixed) && holes.equals(other.holes) && shared.equals(other.shared);
   }
 }

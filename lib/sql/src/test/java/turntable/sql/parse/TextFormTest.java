@@ -63,7 +63,8 @@ class TextFormTest {
           "");
 
   private static TextForm formOf(String text) {
-    return requireNonNull(TextForm.of(text, Shape.of(text), TABLES));
+    Shape shape = requireNonNull(Shape.of(text));
+    return requireNonNull(TextForm.of(text, shape, shape.key().text(), TABLES));
   }
 
   @Test
@@ -82,6 +83,8 @@ class TextFormTest {
         "SELECT a, 1 FROM t1 WHERE id = 7 AND s = 'x' ORDER BY 1 LIMIT 5",
         "SELECT * FROM s.t1 JOIN \"t2\" USING (id) WHERE n > -3 AND m < 2.50;",
         "SELECT sum(n) FROM t1 WHERE d > date '2024-01-01' AND id IN (3000000000, 2) -- 5",
+        "INSERT INTO t1(a, b) VALUES (7, 'x') ON CONFLICT (a) DO UPDATE SET b = excluded.b",
+        "UPDATE s.t1 SET n = n + 2.5 WHERE id = 7 RETURNING n",
         "SELECT t1.a FROM t1 WHERE a='x'and b BETWEEN 1 AND 2 AND c = ('5'::int8)"
       })
   void whateverFitsAFormHasItsShapeAndItsTables(String text) {

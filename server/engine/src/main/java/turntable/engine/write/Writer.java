@@ -18,6 +18,7 @@ import turntable.engine.write.apply.KeyLog;
 import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.bulk.Folding;
 import turntable.engine.write.lock.Holder;
+import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.piece.Pieces;
 import turntable.engine.write.rows.Changes;
@@ -29,6 +30,7 @@ import turntable.engine.write.table.Locking;
 import turntable.engine.write.table.OpenTransaction;
 import turntable.engine.write.table.Regrant;
 import turntable.engine.write.table.TableWriter;
+import turntable.engine.write.table.TableWriters;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.BulkWrite;
 import turntable.engineapi.Ending;
@@ -87,11 +89,41 @@ public final class Writer {
 
   public CompletableFuture<Reply> write(Job job, KeyedWrite request, Execution execution) {
     TableWriter writer = transactions.writers().ifOpen(request.target());
-    Locking locking = locking(job, request.step(), tableModeOf(execution), writer);
+    return write(
+        job, request, execution, locking(job, request.step(), tableModeOf(execution), writer));
+  }
+
+  /**
+   * For a write of a batch, which is sent back where it would wait for a lock. Only a {@code
+   * confirmed} target is new enough to open a writer with.
+   */
+  public CompletableFuture<Reply> writeUnlessLocked(
+      Job job, KeyedWrite request, Execution execution, boolean confirmed) {
+    TableWriters writers = transactions.writers();
+    TableWriter writer =
+        confirmed
+            ? writers.of(
+                request.target(),
+                (Definition.Table) execution.relation(programOf(execution).target()).definition())
+            : writers.ifOpen(request.target());
+    return write(
+        job,
+        request,
+        execution,
+        locking(job, request.step(), tableModeOf(execution), writer, Waits.none(job)));
+  }
+
+  private CompletableFuture<Reply> write(
+      Job job, KeyedWrite request, Execution execution, Locking locking) {
+    TableWriter writer = locking.writer();
     boolean keepLocks = false;
     try {
       CompletableFuture<Reply> reply;
       if (waitsForTable(locking)) {
+        // The holder may have left just now, and nobody would take over a batched write's lock.
+        if (!locking.waiting().mayWait()) {
+          throw AgainException.overtaken();
+        }
         reply = tableWasLocked(locking);
       } else if (request.attempt().plannedAt() < writer.locks().lockedUntil()) {
         throw AgainException.overtaken();
@@ -464,14 +496,13 @@ public final class Writer {
 
   private Locking locking(
       Job job, int step, LockMode tableMode, TableWriter writer, long listedAs) {
+    return locking(job, step, tableMode, writer, waits.of(job, listedAs));
+  }
+
+  private Locking locking(
+      Job job, int step, LockMode tableMode, TableWriter writer, Waiting waiting) {
     OpenTransaction transaction = transactions.of(job.owner(), job.caller());
-    return new Locking(
-        transaction,
-        writer,
-        transaction.holderIn(writer),
-        step,
-        tableMode,
-        waits.of(job, listedAs));
+    return new Locking(transaction, writer, transaction.holderIn(writer), step, tableMode, waiting);
   }
 
   public EngineProtocol.LockWaits lockWaits() {

@@ -27,7 +27,7 @@ import turntable.proxy.settings.Values;
 import turntable.proxy.statistics.Line;
 
 /** One statement on its way through a round, under a decision that the general path has left. */
-abstract sealed class BatchedStatement permits BatchedRead {
+abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
   final Desk desk;
   final ClientRequest request;
   final long[] tableIds;
@@ -44,7 +44,7 @@ abstract sealed class BatchedStatement permits BatchedRead {
   final byte[] parameters;
   Reception.@Nullable Place place;
 
-  /** Null until it has been confirmed. */
+  /** Null until it has been confirmed, or a write has assumed it. */
   @Nullable ReadPoint point;
 
   /** A node that vanished while it had the statement. */
@@ -53,7 +53,7 @@ abstract sealed class BatchedStatement permits BatchedRead {
   /** Whether its round is done with it. */
   boolean hasEnded;
 
-  private final long startedAt = System.nanoTime();
+  final long startedAt = System.nanoTime();
   private DriftGuard.@Nullable Run run;
 
   /** Throws unless it may run in a batch. */

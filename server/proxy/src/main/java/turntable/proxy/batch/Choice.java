@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
@@ -33,7 +34,11 @@ record Choice(
     return ids.toLongArray();
   }
 
-  List<Field> fields() {
+  /** Null for a write that returns no rows. */
+  @Nullable List<Field> fields() {
+    if (decision.description == null) {
+      return null;
+    }
     long[] oids = new long[slots.length];
     Arrays.setAll(oids, slot -> slots[slot].relation.oid());
     return decision.model.fieldsOn(oids);

@@ -3,25 +3,25 @@ package turntable.proxy.batch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.planning.BindMessage;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.planning.PreparedStatements;
+import turntable.proxy.planning.StatementMould;
 import turntable.proxy.planning.UnreadParameter;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Message;
-import turntable.sql.parse.Shape;
+import turntable.proxy.wire.Replies;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /**
- * The queued messages up to a ReadyForQuery, read without being taken. It is a query, a BEGIN,
- * COMMIT or ROLLBACK, or a BEGIN and a query. Statements may be closed before it.
+ * The queued messages up to a ReadyForQuery, read without being taken. It is a query or a write, a
+ * BEGIN, COMMIT or ROLLBACK, or a BEGIN and one of the former. Statements may be closed before it.
  */
 final class ClientRequest {
   private static final int MAX_MESSAGES = 32;
@@ -31,7 +31,7 @@ final class ClientRequest {
     /** Null if it is no plain BEGIN, COMMIT or ROLLBACK. */
     Statement.@Nullable TransactionControl controlIn(String text);
 
-    /** Throws unless it is a known query. */
+    /** Throws unless it is a known query or write. */
     Choice choose(String text, List<SqlType> declared);
 
     /** For reading values. It has no clock and no session. */
@@ -42,7 +42,7 @@ final class ClientRequest {
   static final class Part {
     String text = "";
 
-    /** Null for a query. */
+    /** Null for a query or a write. */
     Statement.@Nullable TransactionControl control;
 
     @Nullable Choice choice;
@@ -151,24 +151,23 @@ final class ClientRequest {
     Part part = begin(message.readString(), List.of());
     Choice choice = part.choice;
     if (choice != null) {
-      require(choice.decision().lifted || choice.decision().model.parameters().isEmpty());
+      require(
+          choice.decision().mould.liftsLiterals()
+              || choice.decision().model.parameters().isEmpty());
       part.arguments = literalsOf(choice);
-      part.isDescribed = true;
+      part.isDescribed = choice.decision().description != null;
     }
     isSimple = true;
     parts.add(part);
   }
 
   private List<@Nullable Object> literalsOf(Choice choice) {
-    List<Object> values =
-        Shape.values(
-            choice.filling().literals(),
-            choice.decision().model.parameters(),
-            meanings.environment());
+    List<@Nullable Object> values =
+        choice.decision().mould.valuesOf(choice.filling().literals(), meanings.environment());
     if (values == null) {
       throw new MissedException(Miss.TROUBLE);
     }
-    return Collections.unmodifiableList(values);
+    return values;
   }
 
   private void parse(Message message) {
@@ -199,17 +198,14 @@ final class ClientRequest {
   }
 
   private Planned planned(String text, Choice choice) {
-    Decision decision = choice.decision();
-    if (!decision.keptAsItIs) {
+    StatementMould mould = choice.decision().mould;
+    if (!mould.isKeptAsItIs()) {
       throw new MissedException(Miss.KIND);
     }
-    return new Planned(
-        text,
-        Planned.Recipe.of(decision.lifted ? choice.sharedText() : text, decision.key.declared()),
-        decision.lifted ? literalsOf(choice) : List.of(),
-        decision.model,
-        choice.tableIds(),
-        choice.fields());
+    return mould.liftsLiterals()
+        ? mould.make(
+            text, choice.sharedText(), literalsOf(choice), choice.tableIds(), choice.fields())
+        : mould.make(text, text, List.of(), choice.tableIds(), choice.fields());
   }
 
   private boolean isParsed(String name) {
@@ -229,8 +225,9 @@ final class ClientRequest {
     }
     part.binary = BindMessage.readFormats(message);
     if (statement instanceof Planned query) {
-      require(
-          part.binary.size() <= 1 || part.binary.size() == requireNonNull(query.fields()).size());
+      List<Replies.Field> fields = query.fields();
+      require(part.binary.size() <= 1 || (fields != null && part.binary.size() == fields.size()));
+      require(query.takes(values));
       part.arguments = query.arguments(values);
     }
     part.isBound = true;
@@ -242,20 +239,16 @@ final class ClientRequest {
     Prepared statement = statements.find(name);
     require(statement != null && !closed.contains(name) && !isParsed(name));
     Planned query = statement instanceof Planned planned ? planned : null;
-    if (query != null && !(query.isQuery() && query.isAsWritten())) {
+    if (query != null && !query.isAsWritten()) {
       throw new MissedException(Miss.KIND);
     }
     Part part =
         begin(
             requireNonNull(statement).text(),
-            query == null
-                ? statement.parameters()
-                : query.hasLiterals() ? List.of() : query.recipe().declared());
+            query == null ? statement.parameters() : query.declared());
     Choice choice = part.choice;
     if (choice != null
-        && (query == null
-            || query.hasLiterals() != choice.decision().lifted
-            || !query.hasTypes(choice.decision().model.parameters(), choice.fields()))) {
+        && (query == null || !choice.decision().mould.fits(query, choice.fields()))) {
       throw new MissedException(Miss.DEFINITIONS);
     }
     part.statement = statement;

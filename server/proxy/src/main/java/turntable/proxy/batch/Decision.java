@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +17,22 @@ import turntable.proxy.dispatch.statement.Odds;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.drift.DriftGuard;
+import turntable.proxy.execution.Outcome;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.planning.Planned;
-import turntable.proxy.planning.Planning;
+import turntable.proxy.planning.StatementMould;
 import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
 import turntable.sql.parse.TextForm;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Access.Privilege;
 
 /**
- * How the general path has run a query: its plan, and its leave from the drift checks. It holds for
- * one form of text, role and scope, under the definitions that its plan agrees with.
+ * How the general path has run a statement: its plan, and its leave from the drift checks. It holds
+ * for one form of text, role and scope, under the definitions that its plan agrees with.
  */
 final class Decision {
   /**
@@ -42,13 +48,18 @@ final class Decision {
   final TextForm form;
   final CachedPlan model;
   final PlanCache.Key key;
-  final boolean lifted;
-
-  /** Whether a Parse can keep it without looking at its literals. */
-  final boolean keptAsItIs;
-
+  final StatementMould mould;
   final boolean namesOnlyPlainTables;
-  final Replies.Description description;
+
+  /** Null for a write that returns no rows. */
+  final Replies.@Nullable Description description;
+
+  /** Its command tag, without the count. */
+  final String tag;
+
+  /** What it takes on each of its tables, if it is a template. */
+  final Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
+
   final Map<ZoneId, InZone> zones = new ConcurrentHashMap<>(1);
 
   /** Of an answer within the limits of a batch. */
@@ -68,16 +79,21 @@ final class Decision {
   Decision(
       TextForm form,
       Planned statement,
+      StatementMould mould,
       PlanCache.Key key,
       KnownTable[] ownTables,
       @Nullable List<KnownTable> named) {
     this.form = form;
     this.model = requireNonNull(statement.plan());
     this.key = key;
-    this.lifted = statement.hasLiterals();
-    this.keptAsItIs = Planning.isKeptAsItIs(statement);
+    this.mould = mould;
     this.namesOnlyPlainTables = model.namesOnlyPlainTables();
-    this.description = new Replies.Description(model.fields());
+    this.description = statement.fields() == null ? null : new Replies.Description(model.fields());
+    this.tag =
+        model.bound().program() instanceof Program.Write<Plan> write
+            ? Outcome.tagBeforeCount(write.command())
+            : "SELECT ";
+    model.bound().uses().forEach(use -> privileges.add(use.privilege()));
     this.ownTables = ownTables;
     this.nameOfSlot =
         named == null ? null : Stream.of(ownTables).mapToInt(named::indexOf).toArray();
@@ -105,8 +121,9 @@ final class Decision {
 
   static boolean mayUse(List<BoundStatement.Use> uses, Entries entries, long roleId) {
     try {
-      new Rights(entries, roleId).requireAll(uses);
-      return true;
+      Rights rights = new Rights(entries, roleId);
+      rights.requireAll(uses);
+      return !rights.lacksAnyForIndexes(uses);
     } catch (SqlException _) {
       return false;
     }

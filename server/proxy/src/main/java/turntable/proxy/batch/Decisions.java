@@ -25,6 +25,7 @@ import turntable.proxy.plan.Scope;
 import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.planning.StatementMould;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Session;
 import turntable.sql.parse.Shape;
@@ -67,8 +68,37 @@ final class Decisions {
 
   private record Name(String spelled, Audience audience) {}
 
-  /** {@code table} is null unless the name means a plain table that the audience may read. */
-  private record Meaning(@Nullable KnownTable table, Object entries) {}
+  /** What a name means under some entries. Races only repeat a check. */
+  private static final class Meaning {
+    /** Null unless it is a plain table. */
+    final @Nullable KnownTable table;
+
+    final Object entries;
+
+    /** The sets of privileges that its audience was found to have. */
+    private volatile List<Set<Privilege>> held = List.of();
+
+    Meaning(@Nullable KnownTable table, Object entries) {
+      this.table = table;
+      this.entries = entries;
+    }
+
+    boolean allows(Set<Privilege> wanted, Entries under, long roleId) {
+      List<Set<Privilege>> known = held;
+      if (known.contains(wanted)) {
+        return true;
+      }
+      long id = requireNonNull(table).relation.id();
+      if (!Decision.mayUse(
+          wanted.stream().map(each -> new BoundStatement.Use(id, 0, each)).toList(),
+          under,
+          roleId)) {
+        return false;
+      }
+      held = Stream.concat(known.stream(), Stream.of(wanted)).toList();
+      return true;
+    }
+  }
 
   private record Forms(List<TextForm> all, int characters) {}
 
@@ -89,7 +119,7 @@ final class Decisions {
     this.links = links;
     forms = cache(maxBytes / 8, each -> (long) BYTES_PER_CHARACTER * each.characters());
     decisions = cache(maxBytes / 2, each -> PlanCache.bytesOf(each.key, each.model));
-    names = cache(maxBytes, each -> each.table() == null ? BYTES_PER_NAME : bytesOf(each.table()));
+    names = cache(maxBytes, each -> each.table == null ? BYTES_PER_NAME : bytesOf(each.table));
     tables = cache(maxBytes, Decisions::bytesOf);
   }
 
@@ -129,7 +159,8 @@ final class Decisions {
       List<SqlType> declared,
       Audience audience,
       Entries entries) {
-    List<KnownTable> named = tablesOf(form, filling, audience, entries);
+    List<Meaning> meanings = meaningsOf(form, filling, audience, entries);
+    List<KnownTable> named = tablesOf(meanings);
     Decision decision =
         named == null
             ? null
@@ -138,6 +169,11 @@ final class Decisions {
       named = null;
       decision = decisions.getIfPresent(new Key(form, declared, audience, filling.names()));
       if (decision == null || !decision.holdsUnder(entries, audience.roleId)) {
+        return null;
+      }
+    }
+    for (int i = 0; named != null && i < named.size(); i++) {
+      if (!requireNonNull(meanings).get(i).allows(decision.privileges, entries, audience.roleId)) {
         return null;
       }
     }
@@ -152,47 +188,49 @@ final class Decisions {
   }
 
   /** Null unless a template could stand for the text. */
-  private @Nullable List<KnownTable> tablesOf(
+  private @Nullable List<Meaning> meaningsOf(
       TextForm form, TextForm.Filling filling, Audience audience, Entries entries) {
-    List<KnownTable> named = new ArrayList<>(filling.names().size());
+    List<Meaning> named = new ArrayList<>(filling.names().size());
     for (String spelled : filling.names()) {
-      KnownTable table = tableOf(new Name(spelled, audience), entries);
+      Meaning meaning = meaningOf(new Name(spelled, audience), entries);
+      KnownTable table = meaning.table;
       if (table == null || !form.mayName(table.relation.name())) {
         return null;
       }
-      for (KnownTable earlier : named) {
-        if (earlier.relation.name().equals(table.relation.name())) {
+      for (Meaning earlier : named) {
+        if (requireNonNull(earlier.table).relation.name().equals(table.relation.name())) {
           return null;
         }
       }
-      named.add(table);
+      named.add(meaning);
     }
     return named.isEmpty() ? null : named;
   }
 
-  private @Nullable KnownTable tableOf(Name name, Entries entries) {
+  private static @Nullable List<KnownTable> tablesOf(@Nullable List<Meaning> meanings) {
+    if (meanings == null) {
+      return null;
+    }
+    List<KnownTable> named = new ArrayList<>(meanings.size());
+    meanings.forEach(meaning -> named.add(requireNonNull(meaning.table)));
+    return named;
+  }
+
+  private Meaning meaningOf(Name name, Entries entries) {
     Meaning meaning = names.getIfPresent(name);
-    if (meaning == null || !meaning.entries().equals(entries.stamp())) {
+    if (meaning == null || !meaning.entries.equals(entries.stamp())) {
       meaning = new Meaning(lookUp(name, entries), entries.stamp());
       names.put(name, meaning);
     }
-    return meaning.table();
+    return meaning;
   }
 
   private @Nullable KnownTable lookUp(Name name, Entries entries) {
     Relation table = TextForm.tableOf(name.spelled(), namesOf(name.audience(), entries)::findTable);
     Item item = table == null ? null : entries.byId(table.id());
-    return table == null
-            || item == null
-            || item.isMaterialized()
-            || item.partitioning() != null
-            || !Decision.mayUse(List.of(readOf(table.id())), entries, name.audience().roleId)
+    return table == null || item == null || item.isMaterialized() || item.partitioning() != null
         ? null
         : known(item, table);
-  }
-
-  private static BoundStatement.Use readOf(long tableId) {
-    return new BoundStatement.Use(tableId, 0, Privilege.SELECT);
   }
 
   Names namesOf(Audience audience, Entries entries) {
@@ -226,19 +264,20 @@ final class Decisions {
     CachedPlan plan = statement == null ? null : statement.plan();
     Audience audience = audienceOf(session);
     Entries entries = session.transaction().entries();
-    if (statement == null || plan == null || !suits(statement, plan)) {
+    if (statement == null || plan == null || !suits(plan)) {
       return false;
     }
     ZoneId zone = session.settings().values().zone();
     DriftGuard.Clearance clearance = services.drift().clear(plan.statement(), zone);
     Names names = namesOf(audience, entries);
-    TextForm made =
-        TextForm.of(text, statement.hasLiterals() ? Shape.of(text) : null, names::findTable);
-    if (clearance == null || made == null) {
+    Shape shape = statement.hasLiterals() ? Shape.of(text) : null;
+    StatementMould mould = StatementMould.of(statement, shape);
+    TextForm made = TextForm.of(text, shape, plan.statement().text(), names::findTable);
+    if (clearance == null || mould == null || made == null) {
       return false;
     }
     if (plan.scope().equals(audience.scope) && plan.agreesWith(entries)) {
-      decide(intern(made, text), statement, declared, audience, entries)
+      decide(intern(made, text), statement, mould, audience, entries)
           .zones
           .put(
               zone,
@@ -251,9 +290,11 @@ final class Decisions {
   }
 
   /** The value of a declared type, or a name of an object, cannot be read without its session. */
-  private static boolean suits(Planned statement, CachedPlan plan) {
-    return plan.route().allows(Shortcut.BATCH, Conditions.NONE)
-        && statement.isAsWritten()
+  private static boolean suits(CachedPlan plan) {
+    return (plan.route().allows(Shortcut.BATCH, Conditions.NONE)
+            || (plan.route().allows(Shortcut.WRITE_BATCH, Conditions.NONE)
+                && plan.namesOnlyPlainTables()
+                && plan.statement().slots().distinct().size() == 1))
         && plan.parameters().stream().allMatch(type -> type.named() == null)
         && plan.statement().shipped().relations().equals(plan.bound().relations())
         && plan.bound().relations().stream()
@@ -261,11 +302,7 @@ final class Decisions {
   }
 
   private Decision decide(
-      TextForm form,
-      Planned statement,
-      List<SqlType> declared,
-      Audience audience,
-      Entries entries) {
+      TextForm form, Planned statement, StatementMould mould, Audience audience, Entries entries) {
     CachedPlan plan = requireNonNull(statement.plan());
     TextForm.Filling filling = requireNonNull(form.match(statement.text()));
     PlanCache.Key bound =
@@ -275,11 +312,15 @@ final class Decisions {
         plan.bound().relations().stream()
             .map(table -> known(requireNonNull(entries.byId(table.id())), table))
             .toArray(KnownTable[]::new);
-    List<KnownTable> named = tablesOf(form, filling, audience, entries);
+    List<KnownTable> named = tablesOf(meaningsOf(form, filling, audience, entries));
     boolean template =
         named != null
             && Set.copyOf(named).equals(Set.copyOf(List.of(own)))
-            && plan.bound().uses().stream().allMatch(use -> use.equals(readOf(use.relationId())))
+            && plan.bound().uses().stream()
+                .allMatch(use ->
+                    use.viaViewId() == 0
+                        && named.stream()
+                            .anyMatch(table -> table.relation.id() == use.relationId()))
             && services.plans().isTemplate(bound, plan, namesOf(audience, entries));
     List<KnownTable> similar = template ? named : null;
     return requireNonNull(
@@ -288,13 +329,13 @@ final class Decisions {
             .compute(
                 new Key(
                     form,
-                    declared,
+                    mould.declared(),
                     audience,
                     similar != null ? likenessesOf(similar) : filling.names()),
                 (_, known) ->
                     known != null && known.holdsUnder(entries, audience.roleId)
                         ? known
-                        : new Decision(form, statement, bound, own, similar)));
+                        : new Decision(form, statement, mould, bound, own, similar)));
   }
 
   private TextForm intern(TextForm form, String text) {

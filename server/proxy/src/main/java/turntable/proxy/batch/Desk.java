@@ -7,6 +7,8 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +19,14 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Terms;
+import turntable.engineapi.WriteBatch;
 import turntable.metadata.Entries;
 import turntable.net.Deadline;
 import turntable.proxy.cursor.Cursor;
 import turntable.proxy.cursor.Portal;
 import turntable.proxy.cursor.Portals;
 import turntable.proxy.dispatch.retry.RerunException;
+import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.BindMessage;
@@ -103,6 +107,9 @@ public final class Desk implements ClientRequest.Meanings {
   private @Nullable Lesson lesson;
   private @Nullable Begun begun;
 
+  /** A write that has left in a batch, whose outcome the session's thread must wait for. */
+  private @Nullable BatchedWrite unsettled;
+
   /** The last statement, if its unnamed portal would still be open. */
   private ClientRequest.@Nullable Part lastBound;
 
@@ -129,7 +136,7 @@ public final class Desk implements ClientRequest.Meanings {
   private boolean allowsBatches() {
     Values now = session.settings().values();
     return transaction.hasOnlyRead()
-        && batches.services.catalog().version() >= ReadBatch.SINCE
+        && batches.services.catalog().version() >= Math.max(ReadBatch.SINCE, WriteBatch.SINCE)
         && Shortcut.BATCH.allows(session.host().state().conditions())
         && now.forcedEngine() != Engine.A
         && now.terms().batchRows() != Terms.ALWAYS_BATCH
@@ -151,6 +158,24 @@ public final class Desk implements ClientRequest.Meanings {
     reopenPortal();
   }
 
+  /**
+   * After {@link #lend}, and before anything else: ends the doubt about a write that a batch has
+   * left. Returns whether there was one. Its client has then had its answer, or else the write had
+   * no effect and its messages are still queued.
+   *
+   * @param explain gives the error that tells the truth about a failure
+   */
+  public boolean settleWrite(RetryBudget budget, Function<Throwable, SqlException> explain) {
+    BatchedWrite write = unsettled;
+    if (write == null) {
+      return false;
+    }
+    unsettled = null;
+    budget.begin(write.request.arrivedAt);
+    write.settle(explain);
+    return true;
+  }
+
   /** The client may still describe it, or ask it for more rows. */
   private void reopenPortal() {
     ClientRequest.Part part = lastBound;
@@ -163,15 +188,11 @@ public final class Desk implements ClientRequest.Meanings {
           new Answer(
               part.statement instanceof Planned query ? query.fields() : null,
               () -> null,
-              Desk::tagOf);
+              rows -> "SELECT " + rows);
       var _ =
           portal.start(() -> new Cursor(none, Cursor.Scrolling.NEVER, false, session)).forward(1);
       portals.put("", portal);
     }
-  }
-
-  private static String tagOf(long rows) {
-    return "SELECT " + rows;
   }
 
   /** When the client last heard that it may send more, by the nanosecond clock. */
@@ -203,13 +224,16 @@ public final class Desk implements ClientRequest.Meanings {
     batches.count(miss);
   }
 
-  /** For each ReadyForQuery of the session's thread. A query that a batch lacked is now learned. */
+  /**
+   * For each ReadyForQuery of the session's thread. A statement that a batch lacked is learned once
+   * the session allows batches.
+   */
   public void noteAnsweredBySession() {
     answeredAt = System.nanoTime();
     miss = Miss.SESSION;
     Lesson due = lesson;
-    lesson = null;
     if (due != null && allowsBatches()) {
+      lesson = null;
       try {
         batches.decisions.learn(due.text(), due.declared(), session);
       } catch (SqlException | RerunException _) {
@@ -218,16 +242,21 @@ public final class Desk implements ClientRequest.Meanings {
     }
   }
 
-  /** Answers what needs no engine, and returns the read that follows, if there is one. */
+  /** Answers what needs no engine, and returns the statement that follows, if there is one. */
   @Nullable BatchedStatement read() {
     try {
       while (connection.hasNext() && !connection.needsOwnThread()) {
         ClientRequest request = nextRequest();
-        if (request.last().choice != null) {
-          BatchedRead read =
-              new BatchedRead(this, request, requireNonNull(audience), requireNonNull(entries));
+        Choice choice = request.last().choice;
+        if (choice != null) {
+          BatchedStatement statement =
+              choice.decision().model.writes()
+                  ? new BatchedWrite(
+                      this, request, requireNonNull(audience), requireNonNull(entries))
+                  : new BatchedRead(
+                      this, request, requireNonNull(audience), requireNonNull(entries));
           lesson = null;
-          return read;
+          return statement;
         }
         control(request);
       }
@@ -288,10 +317,10 @@ public final class Desk implements ClientRequest.Meanings {
       audienceUnder = known.stamp();
     }
     Choice choice = batches.decisions.find(text, declared, audience, known);
-    boolean mayRead = choice != null || FirstWord.startsQuery(text);
-    lesson = mayRead ? new Lesson(text, declared) : null;
+    boolean mayRun = choice != null || FirstWord.startsQueryOrWrite(text);
+    lesson = mayRun ? new Lesson(text, declared) : null;
     if (choice == null) {
-      throw new MissedException(mayRead && !batches.decisions.isUnfit(text) ? Miss.NEW : Miss.KIND);
+      throw new MissedException(mayRun && !batches.decisions.isUnfit(text) ? Miss.NEW : Miss.KIND);
     }
     return choice;
   }
@@ -352,7 +381,7 @@ public final class Desk implements ClientRequest.Meanings {
     }
   }
 
-  private void keepStatements(ClientRequest request) {
+  void keepStatements(ClientRequest request) {
     request.closed.forEach(statements::close);
     try {
       for (ClientRequest.Part part : request.parts) {
@@ -366,7 +395,7 @@ public final class Desk implements ClientRequest.Meanings {
     }
   }
 
-  private void forgetStatements(ClientRequest request) {
+  void forgetStatements(ClientRequest request) {
     for (ClientRequest.Part part : request.parts) {
       if (part.parsedAs != null) {
         statements.close(part.parsedAs);
@@ -374,14 +403,36 @@ public final class Desk implements ClientRequest.Meanings {
     }
   }
 
-  /** Takes the request's messages, and answers them all. */
-  void reply(ClientRequest request, byte[] dataRows, long rows, long nanos) {
+  /** Takes the request's messages, and answers them all. {@code count} is that of the tag. */
+  void reply(ClientRequest request, byte[] dataRows, long count, long nanos) {
+    reply(
+        request,
+        nanos,
+        (part, replies) -> {
+          replies.encoded(dataRows);
+          Decision decision = requireNonNull(part.choice).decision();
+          if (part.limit > 0 && count == part.limit && decision.description != null) {
+            replies.portalSuspended();
+          } else {
+            replies.commandComplete(decision.tag + count);
+          }
+        });
+  }
+
+  /** For a write that may have committed, and so cannot be run again to find its error. */
+  void replyWithError(ClientRequest request, SqlException error, long nanos) {
+    reply(request, nanos, (_, replies) -> replies.error(error));
+  }
+
+  private void reply(
+      ClientRequest request, long nanos, BiConsumer<ClientRequest.Part, Replies> result) {
     connection.drop(request.messages);
     if (request.isSimple) {
       statements.close("");
     }
     portals.close("");
     lastBound = transaction.inBlock() ? request.last() : null;
+
     Replies replies = connection.replies();
     request.closed.forEach(_ -> replies.closeComplete());
     for (ClientRequest.Part part : request.parts) {
@@ -391,13 +442,17 @@ public final class Desk implements ClientRequest.Meanings {
       if (part.isBound) {
         replies.bindComplete();
       }
+      if (part.isDescribed) {
+        describe(part, replies);
+      }
       if (part.control != null) {
-        replyTo(part.control, part.isDescribed, replies);
+        replies.commandComplete(tagOf(part.control));
       } else {
-        replyWith(part, dataRows, rows, replies);
+        result.accept(part, replies);
       }
       batches.countServed(part.control != null ? 0 : nanos);
     }
+
     session.ready(() -> {
       session.settings().report(replies::parameterStatus);
       replies.readyForQuery(transaction.status());
@@ -406,31 +461,20 @@ public final class Desk implements ClientRequest.Meanings {
     answeredAt = System.nanoTime();
   }
 
-  private static void replyTo(
-      Statement.TransactionControl command, boolean described, Replies replies) {
-    if (described) {
-      replies.noData();
-    }
-    replies.commandComplete(
-        command instanceof Statement.Begin begin
-            ? begin.tag()
-            : command instanceof Statement.Commit ? "COMMIT" : "ROLLBACK");
+  private static String tagOf(Statement.TransactionControl command) {
+    return command instanceof Statement.Begin begin
+        ? begin.tag()
+        : command instanceof Statement.Commit ? "COMMIT" : "ROLLBACK";
   }
 
-  private static void replyWith(
-      ClientRequest.Part query, byte[] dataRows, long rows, Replies replies) {
-    Choice choice = requireNonNull(query.choice);
-    if (query.isDescribed) {
-      replies.rowDescription(
-          choice.decision().description,
-          choice::tableOidOf,
-          column -> BindMessage.isBinary(query.binary, column));
-    }
-    replies.encoded(dataRows);
-    if (query.limit > 0 && rows == query.limit) {
-      replies.portalSuspended();
+  private static void describe(ClientRequest.Part part, Replies replies) {
+    Choice choice = part.choice;
+    Replies.Description description = choice == null ? null : choice.decision().description;
+    if (choice == null || description == null) {
+      replies.noData();
     } else {
-      replies.commandComplete(tagOf(rows));
+      replies.rowDescription(
+          description, choice::tableOidOf, column -> BindMessage.isBinary(part.binary, column));
     }
   }
 
@@ -443,11 +487,16 @@ public final class Desk implements ClientRequest.Meanings {
     return false;
   }
 
-  /** {@code unlearned} is a query whose decision the general path should renew. */
+  /** The session stays active, and its messages stay queued. */
+  void leaveUnsettled(BatchedWrite write) {
+    unsettled = write;
+    connection.giveBack();
+  }
+
+  /** {@code unlearned} is a statement whose decision the general path should renew. */
   void giveBack(Miss reason, @Nullable Begun state, ClientRequest.@Nullable Part unlearned) {
     if (unlearned != null && unlearned.choice != null) {
-      Decision decision = unlearned.choice.decision();
-      lesson = new Lesson(unlearned.text, decision.lifted ? List.of() : decision.key.declared());
+      lesson = new Lesson(unlearned.text, unlearned.choice.decision().mould.declared());
     } else if (reason != Miss.NEW && reason != Miss.KIND && reason != Miss.DRIFT) {
       lesson = null;
     }

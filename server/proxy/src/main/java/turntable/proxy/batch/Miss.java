@@ -6,9 +6,9 @@ public enum Miss {
   SESSION,
   /** Its request is not one whole statement, with at most a BEGIN before it. */
   MESSAGES,
-  /** It is a write or a command, or a query that needs more than tables. */
+  /** It is a command, a write that is not by key, or a statement that needs more than tables. */
   KIND,
-  /** No such query has run under this role and these definitions. */
+  /** No such statement has run under this role and these definitions. */
   NEW,
   /** Its socket is moving to another network thread. */
   SEAT,
@@ -18,6 +18,9 @@ public enum Miss {
   DEFINITIONS,
   /** It, or others like it, took too much time or gave too many rows. */
   SIZE,
+  /** It is a write, and it or others like it met a lock, an error, a flip or no row. */
+  ROWS,
+
   /** Its engine lacks the plan. */
   PLAN,
   /** It failed, was cancelled or refused, or a node did not answer. */

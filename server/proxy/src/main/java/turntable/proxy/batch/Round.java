@@ -36,6 +36,7 @@ final class Round {
   private final BatchLinks links;
   private final Strand strand;
   private final ReadSender reads;
+  private final WriteSender writes;
 
   private List<Desk> arrived = new ArrayList<>();
   private List<BatchedStatement> admitted = new ArrayList<>();
@@ -51,6 +52,7 @@ final class Round {
     this.links = batches.links;
     this.strand = strand;
     this.reads = new ReadSender(this, batches, strand);
+    this.writes = new WriteSender(this, links, strand);
   }
 
   /** From any thread, for a session that has been borrowed. */
@@ -189,6 +191,7 @@ final class Round {
           statement -> {
             switch (statement) {
               case BatchedRead read -> reads.start(read, mayStartEarly, asked);
+              case BatchedWrite write -> writes.start(write, asked);
             }
           });
     }
@@ -205,7 +208,7 @@ final class Round {
 
   private void confirm(List<BatchedStatement> statements, @Nullable ReadPoint point) {
     for (BatchedStatement each : statements) {
-      if (each.point == null) {
+      if (!each.hasEnded && each.point == null) {
         step(
             each,
             statement -> {
@@ -215,6 +218,7 @@ final class Round {
               statement.confirm(point);
               switch (statement) {
                 case BatchedRead read -> reads.goOn(read);
+                case BatchedWrite write -> writes.goOn(write);
               }
             });
       }
@@ -223,6 +227,7 @@ final class Round {
   }
 
   private void send() {
+    writes.send();
     reads.send();
   }
 

@@ -61,16 +61,17 @@ public sealed interface Outcome extends AutoCloseable {
           fields,
           RowSource.of(result),
           // Of a write that is fetched in parts, PostgreSQL counts only the last.
-          sent ->
-              command.name()
-                  + (command == Program.Command.INSERT ? " 0 " : " ")
-                  + (fields == null ? result.count() : sent));
+          sent -> tagBeforeCount(command) + (fields == null ? result.count() : sent));
     }
 
     @Override
     public void close() {
       result.close();
     }
+  }
+
+  static String tagBeforeCount(Program.Command command) {
+    return command.name() + (command == Program.Command.INSERT ? " 0 " : " ");
   }
 
   /** To its client, a SELECT that locks rows or has writes in WITH is a query like any other. */

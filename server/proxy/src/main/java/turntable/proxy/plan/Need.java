@@ -20,6 +20,9 @@ enum Need {
   WRITER,
   /** It is a write that does not name its rows by key, or that could not run twice. */
   SEARCH,
+  /** It locks rows that it does not change. */
+  HELD_ROWS,
+
   /** Its answer tells who else holds a lock. */
   OTHERS_LOCKS,
   /** The proxy runs its writes one after another. */
@@ -84,7 +87,8 @@ enum Need {
   private static @Nullable Need of(Program.@Nullable Command command) {
     return switch (command) {
       case null -> null;
-      case INSERT, UPDATE, DELETE, MERGE, LOCK -> WRITER;
+      case INSERT, UPDATE, DELETE, MERGE -> WRITER;
+      case LOCK -> HELD_ROWS;
       case LOCK_NOWAIT, LOCK_SKIP_LOCKED -> OTHERS_LOCKS;
     };
   }

@@ -1,6 +1,7 @@
 package turntable.proxy.plan;
 
 import static turntable.proxy.plan.Need.CLOCK;
+import static turntable.proxy.plan.Need.HELD_ROWS;
 import static turntable.proxy.plan.Need.OTHERS_LOCKS;
 import static turntable.proxy.plan.Need.ROUTINES;
 import static turntable.proxy.plan.Need.ROW_STEPS;
@@ -29,7 +30,7 @@ public enum Path {
   /** The proxy's own kernel runs it, and its functions, on any rows that engines send. */
   PROXY_READ(ENGINE_READ, SESSION, ROUTINES),
   /** Its table's writer runs it whole. */
-  WRITE(ENGINE_READ, WRITER, SEARCH, OTHERS_LOCKS, SUPPLIED_ROWS, SESSION),
+  WRITE(ENGINE_READ, WRITER, SEARCH, HELD_ROWS, OTHERS_LOCKS, SUPPLIED_ROWS, SESSION),
   /** The proxy computes its rows, between its functions and triggers, and the writer takes them. */
   CALLING_WRITE(WRITE, ROUTINES),
   /** An engine finds its rows, and the proxy has them locked one after another. */

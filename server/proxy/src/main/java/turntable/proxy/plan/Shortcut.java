@@ -19,6 +19,7 @@ import static turntable.proxy.plan.Condition.UNFETCHED;
 import static turntable.proxy.plan.Condition.VERIFIED_TABLE;
 import static turntable.proxy.plan.Condition.WATCHED_ROWS;
 import static turntable.proxy.plan.Need.CLOCK;
+import static turntable.proxy.plan.Need.HELD_ROWS;
 import static turntable.proxy.plan.Need.OTHERS_LOCKS;
 import static turntable.proxy.plan.Need.SAVED_ROWS;
 import static turntable.proxy.plan.Need.SEARCH;
@@ -78,13 +79,19 @@ public enum Shortcut {
       Set.of(TABLES, CLOCK),
       Conditions.of(RESULT_CACHE_OFF, FORCED_ENGINE, REPEATABLE, READ_ONLY, EARLIER_WORK)),
 
+  /** The same for a write by key that is a transaction by itself. */
+  WRITE_BATCH(
+      Set.of(WRITER),
+      Set.of(TABLES, WRITER, CLOCK),
+      Conditions.of(RESULT_CACHE_OFF, FORCED_ENGINE)),
+
   /**
    * A write by key does without its read point. Only its writer can tell that the assumed snapshot
    * is too old, so all of it must run there. It may run twice.
    */
   EARLY_WRITE(
       Set.of(WRITER),
-      Set.of(TABLES, WRITER, OTHERS_LOCKS, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
+      Set.of(TABLES, WRITER, HELD_ROWS, OTHERS_LOCKS, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
       Conditions.of(
           TRACED,
           PROFILED,
@@ -98,7 +105,7 @@ public enum Shortcut {
   /** A writer runs it with the rest of a transaction that has arrived whole. */
   WRITE_IN_PIECE(
       Set.of(WRITER),
-      Set.of(TABLES, WRITER, SEARCH, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
+      Set.of(TABLES, WRITER, HELD_ROWS, SEARCH, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
       Conditions.of(TRACED, PROFILED, RESULT_CACHE_OFF, FORCED_ENGINE)),
 
   /** The same for a read, which then runs on the writer's engine. */

@@ -2,7 +2,9 @@ package turntable.proxy.planning;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.plan.CachedPlan;
@@ -57,9 +59,29 @@ final class OpenInserts {
       InsertedRow.Opened opened = row.open(shape);
       Recipe recipe = Recipe.of(opened.key().text(), opened.key().types());
       CachedPlan plan = binder.apply(recipe);
-      List<@Nullable Object> values = new ArrayList<>();
-      for (SqlType type : plan.parameters()) {
-        String literal = opened.literals().get(values.size());
+      List<@Nullable Object> values =
+          values(
+              opened,
+              opened.literals().stream().filter(Objects::nonNull).toList(),
+              plan.parameters(),
+              environment);
+      return values == null ? null : new Planned(text, recipe, values, plan);
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
+  /** Reads literals that stand where those of {@code opened} do, which leaves out its nulls. */
+  static @Nullable List<@Nullable Object> values(
+      InsertedRow.Opened opened,
+      List<String> literals,
+      List<SqlType> types,
+      Environment environment) {
+    List<@Nullable Object> values = new ArrayList<>(types.size());
+    Iterator<String> rest = literals.iterator();
+    try {
+      for (SqlType type : types) {
+        String literal = opened.literals().get(values.size()) == null ? null : rest.next();
         SqlType written = opened.written().get(values.size());
         if (!takes(type, written)) {
           return null;
@@ -69,7 +91,7 @@ final class OpenInserts {
         }
         values.add(literal == null ? null : Types.codec(type).fromText(literal, environment));
       }
-      return new Planned(text, recipe, Collections.unmodifiableList(values), plan);
+      return Collections.unmodifiableList(values);
     } catch (SqlException _) {
       return null;
     }

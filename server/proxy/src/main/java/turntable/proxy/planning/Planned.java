@@ -118,20 +118,20 @@ public final class Planned implements Prepared {
   }
 
   /**
-   * A plain query that a batch has parsed, like {@code model} but on these tables. It gets its plan
+   * A statement that a batch has parsed, like {@code model} but on these tables. It gets its plan
    * when its session first runs it.
    */
-  public Planned(
+  Planned(
       String text,
       Recipe recipe,
       List<@Nullable Object> literals,
       CachedPlan model,
       long[] tableIds,
-      List<Field> fields) {
+      @Nullable List<Field> fields) {
     this.text = text;
     this.recipe = recipe;
     this.literals = literals;
-    this.query = true;
+    this.query = !model.writes();
     this.tableIds = tableIds;
     this.boundParameters = model.parameters();
     this.fields = fields;
@@ -141,7 +141,6 @@ public final class Planned implements Prepared {
   /** Whether it is nothing but its text, with or without lifted literals. */
   public boolean isAsWritten() {
     return prepared == null
-        && written == null
         && !invalid
         && recipe.aliases().isEmpty()
         && recipe.form() instanceof StatementText.Plain(String bound)
@@ -149,8 +148,17 @@ public final class Planned implements Prepared {
   }
 
   /** Whether its client knows it by these very types and columns. */
-  public boolean hasTypes(List<SqlType> ofPlan, List<Field> result) {
-    return boundParameters.equals(ofPlan) && result.equals(fields);
+  boolean hasTypes(List<SqlType> ofPlan, @Nullable List<Field> result) {
+    return boundParameters.equals(ofPlan) && Objects.equals(result, fields);
+  }
+
+  /** The types that its client gave in its Parse. */
+  public List<SqlType> declared() {
+    return hasLiterals() ? List.of() : recipeAsWritten().declared();
+  }
+
+  @Nullable Written written() {
+    return written;
   }
 
   CarriedStatement carry() {
@@ -194,7 +202,7 @@ public final class Planned implements Prepared {
   }
 
   /** Whether the plan can take values of the types that the client knows. */
-  boolean takes(List<@Nullable Object> parameters) {
+  public boolean takes(List<@Nullable Object> parameters) {
     return written == null || OpenInserts.inRange(parameters, boundParameters);
   }
 

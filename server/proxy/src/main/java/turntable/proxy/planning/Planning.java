@@ -239,7 +239,7 @@ public final class Planning {
   }
 
   /** Whether it has no literal that {@link #toKeep} would have to look at. */
-  public static boolean isKeptAsItIs(Planned statement) {
+  static boolean isKeptAsItIs(Planned statement) {
     return !statement.mayReadLiteralsAgain() || !STRING.matcher(statement.text()).find();
   }
 

@@ -155,12 +155,7 @@ final class Conversation {
         }
         handle(message);
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-        effect.hearOf(failure);
-        connection.throwIfAborted();
-        SqlException error = fail(failure);
-        tally.failed(error);
-        session.traceFailure(error);
-        connection.replies().error(error);
+        connection.replies().error(fail(failure));
         skipping = !answeredWithReady;
         if (skipping) {
           connection.replies().flush();
@@ -222,10 +217,15 @@ final class Conversation {
 
   /** Undoes the failed work, and gives the error that tells the truth about what remains. */
   private SqlException fail(Throwable failure) {
+    effect.hearOf(failure);
+    connection.throwIfAborted();
     SqlException error = effect.explain(Errors.asSeenBy(session, Errors.forClient(failure)));
     dropCancel();
     session.transaction().fail();
-    return session.transaction().takeBackSessionLocks(error);
+    SqlException told = session.transaction().takeBackSessionLocks(error);
+    tally.failed(told);
+    session.traceFailure(told);
+    return told;
   }
 
   /** For a cancel or a time-out that has been answered. */
@@ -281,9 +281,13 @@ final class Conversation {
     } else {
       memory.rest();
     }
-    if (idle && desk.mayLend()) {
+    while (idle && desk.mayLend()) {
       noteWaiting();
       desk.lend();
+      if (!desk.settleWrite(budget, this::fail)) {
+        break;
+      }
+      effect.forget();
     }
     boolean inBlock = session.transaction().inBlock();
     boolean rests = noteWaiting();

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import turntable.engineapi.ReadBatch;
+import turntable.engineapi.WriteBatch;
 import turntable.system.EmbeddedCluster;
 import turntable.system.ToleratesPauses;
 import turntable.system.transactions.Tap;
@@ -56,6 +57,16 @@ final class BatchedRequestsTest {
           "SELECT id, n FROM %s WHERE id > %s ORDER BY id",
           "SELECT n, count(*) FROM %s WHERE id <> %s GROUP BY n ORDER BY n");
 
+  /** The same. The last shows what they have done. */
+  private static final List<String> WRITES =
+      List.of(
+          "UPDATE %s SET n = (n + 1) %% 3 WHERE id = %s",
+          "UPDATE %s SET note = 6 / n || '' WHERE id = %s RETURNING note, at",
+          "INSERT INTO %s(id, n, note) VALUES (%s, 1, NULL) ON CONFLICT (id) DO UPDATE SET n = 2",
+          "INSERT INTO %s VALUES (%s, 2, 'x', '2026-03-01 10:00') RETURNING *",
+          "DELETE FROM %s WHERE id = %s AND n = 0 RETURNING id",
+          "SELECT * FROM %s WHERE id >= %s ORDER BY id");
+
   private static final List<String> CHANGES =
       List.of(
           "UPDATE t1 SET n = (n + 1) %% 3",
@@ -74,6 +85,8 @@ final class BatchedRequestsTest {
 
   private static final List<AtomicInteger> BATCHES = new CopyOnWriteArrayList<>();
 
+  private static volatile Class<?> kind = ReadBatch.class;
+
   @AutoClose private static EmbeddedCluster cluster;
 
   @BeforeAll
@@ -83,7 +96,7 @@ final class BatchedRequestsTest {
             root,
             (_, network) -> {
               Tap tap = new Tap(network);
-              BATCHES.add(tap.count(sent -> sent instanceof ReadBatch));
+              BATCHES.add(tap.count(sent -> kind.isInstance(sent)));
               return tap;
             });
   }
@@ -91,6 +104,18 @@ final class BatchedRequestsTest {
   @ParameterizedTest
   @CsvSource({"1, a", "2, b", "3, a"})
   void eachGetsTheRepliesOfTheGeneralPath(long seed, String engine) throws IOException {
+    kind = ReadBatch.class;
+    compare(seed, engine, QUERIES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, a", "5, b"})
+  void soDoWrites(long seed, String engine) throws IOException {
+    kind = WriteBatch.class;
+    compare(seed, engine, WRITES);
+  }
+
+  private static void compare(long seed, String engine, List<String> texts) throws IOException {
     String role = "reader_" + seed;
     Random random = new Random(seed);
     try (RawClient batched = loggedIn(cluster.endpoint());
@@ -100,9 +125,17 @@ final class BatchedRequestsTest {
       setUp(batched, "batched_" + seed, role, engine);
       setUp(general, "general_" + seed, role, engine);
       must(batched, "SET turntable.result_cache = " + (seed == 3));
+      if (texts.equals(WRITES)) {
+        for (RawClient client : List.of(batched, general)) {
+          must(
+              client,
+              "GRANT UPDATE ON t1, t3 TO %1$s; GRANT INSERT, DELETE ON t2, t3 TO %1$s"
+                  .formatted(role));
+        }
+      }
       BATCHES.forEach(count -> count.set(0));
       for (int i = 0; i < REQUESTS; i++) {
-        byte[] request = draw(random, role);
+        byte[] request = draw(random, role, texts);
         assertThat(ask(batched, request))
             .as("request %d: %s", i, new String(request, StandardCharsets.ISO_8859_1))
             .isEqualTo(ask(general, request));
@@ -131,12 +164,12 @@ final class BatchedRequestsTest {
     return client.repliesUntil("Z");
   }
 
-  private static byte[] draw(Random random, String role) {
+  private static byte[] draw(Random random, String role, List<String> texts) {
     String table = "t" + random.nextInt(1, 4);
     String value = Integer.toString(random.nextInt(1, 11));
-    int kind = random.nextInt(QUERIES.size());
-    String literal = QUERIES.get(kind).formatted(table, value);
-    String open = QUERIES.get(kind).formatted(table, "$1");
+    int kind = random.nextInt(texts.size());
+    String literal = texts.get(kind).formatted(table, value);
+    String open = texts.get(kind).formatted(table, "$1");
     String name = table + "_" + kind;
     int format = random.nextInt(2);
     byte[] rest =

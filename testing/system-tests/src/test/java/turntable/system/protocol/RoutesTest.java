@@ -53,7 +53,7 @@ class RoutesTest {
           | SELECT 1 | engine read (shortcuts: no engine, cached result, read in piece)
           | SELECT twice(n) FROM t | proxy read
           | SELECT relname FROM pg_class | proxy read
-          | UPDATE t SET n = 1 WHERE id = 1 | write (shortcuts: early write, write in piece)
+          | UPDATE t SET n = 1 WHERE id = 1 | write (shortcuts: write batch, early write, write in piece)
           | UPDATE t SET n = 1 WHERE n = 2 | write (shortcuts: write in piece)
           | UPDATE t SET n = twice(n) | calling write
           | SELECT n FROM t OFFSET 1 FOR UPDATE | locking read

@@ -10,7 +10,10 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import turntable.engineapi.Reply;
+import turntable.engineapi.WriteBatch;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -33,6 +36,11 @@ public final class Tap implements Transport {
     /** The message fails, as when its connection is reset. */
     void lose() {
       opened.completeExceptionally(new RpcException(RpcException.Reason.DISCONNECTED, "reset"));
+    }
+
+    /** The request fails, as when its node takes no connection. */
+    void refuse() {
+      opened.completeExceptionally(new RpcException(RpcException.Reason.NOT_SENT, "refused"));
     }
   }
 
@@ -80,9 +88,21 @@ public final class Tap implements Transport {
     return trap;
   }
 
+  /** A batch of writes, or of their answers, also counts as each of those. */
+  private static Stream<Object> partsOf(Object message) {
+    Stream<?> parts =
+        switch (message) {
+          case WriteBatch batch ->
+              IntStream.range(0, batch.writes().size()).mapToObj(batch::requestAt);
+          case WriteBatch.Answers answers -> answers.ready().stream().map(WriteBatch.Answer::reply);
+          default -> Stream.empty();
+        };
+    return Stream.concat(Stream.of(message), parts);
+  }
+
   private static CompletableFuture<Void> pass(List<Trap> traps, Object message) {
     for (Trap trap : traps) {
-      if (trap.matches().test(message) && trap.sprung().complete(null)) {
+      if (partsOf(message).anyMatch(trap.matches()) && trap.sprung().complete(null)) {
         return trap.opened();
       }
     }

@@ -51,6 +51,11 @@ public interface Waiting {
   /** Waits for the event, or fails it and throws if the wait must end. */
   void until(CompletableFuture<Void> event, Cause cause);
 
+  /** False for a request that is sent back instead. */
+  default boolean mayWait() {
+    return true;
+  }
+
   /** The client's session, or zero. */
   default int session() {
     return 0;

@@ -114,6 +114,36 @@ public final class Waits {
     return of(job, UNLISTED, holdsOthers ? standstill : 0);
   }
 
+  /** For a request that is sent back where it would wait. */
+  public static Waiting none(Job job) {
+    return new Waiting() {
+      @Override
+      public void until(CompletableFuture<Void> event, Cause cause) {
+        NEVER.until(event, cause);
+      }
+
+      @Override
+      public boolean mayWait() {
+        return false;
+      }
+
+      @Override
+      public int session() {
+        return job.terms().session();
+      }
+
+      @Override
+      public long patienceNanos() {
+        return job.patienceNanos();
+      }
+
+      @Override
+      public void giveWay() {
+        job.checkCancelled();
+      }
+    };
+  }
+
   public Waiting of(Job job, long tableId) {
     return of(job, tableId, 0);
   }

@@ -102,17 +102,35 @@ public final class Exchange {
 
   private <Q> Exchange(
       Links links, Member node, long id, long owner, Method<Q, Reply> method, Q request) {
+    this(
+        links,
+        node,
+        id,
+        owner,
+        request instanceof Request run && run.mayCommit(),
+        request instanceof Request run && run.hasNoSnapshot(),
+        () ->
+            links.transport().call(node.address(), method, request, Deadline.after(LONGEST_WORK)));
+  }
+
+  private Exchange(
+      Links links,
+      Member node,
+      long id,
+      long owner,
+      boolean mayCommit,
+      boolean hasNoSnapshot,
+      Supplier<CompletableFuture<Reply>> send) {
     this.owner = owner;
     this.links = links;
     this.node = node;
     this.id = id;
-    this.mayCommit = request instanceof Request run && run.mayCommit();
-    this.hasNoSnapshot = request instanceof Request run && run.hasNoSnapshot();
+    this.mayCommit = mayCommit;
+    this.hasNoSnapshot = hasNoSnapshot;
     this.limpedAtStart = links.nodes().limps(node);
     this.health = links.nodes().health(node);
     this.heardAtLastSlice = health.lastHeard();
-    this.call =
-        links.transport().call(node.address(), method, request, Deadline.after(LONGEST_WORK));
+    this.call = send.get();
     this.reply = mayCommit ? call.copy() : call;
     Nodes.Health counted = health;
     counted.sent();
@@ -142,6 +160,12 @@ public final class Exchange {
                       exchange.started));
     }
     return exchange;
+  }
+
+  /** Takes over the wait for a write that a batch has sent. */
+  public static Exchange ofBatchedWrite(
+      Links links, Member node, long id, CompletableFuture<Reply> reply) {
+    return new Exchange(links, node, id, id, true, true, () -> reply);
   }
 
   /** Asks for the next rows of this request's answer. */

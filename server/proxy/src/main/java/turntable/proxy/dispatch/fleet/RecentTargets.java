@@ -40,6 +40,12 @@ public final class RecentTargets {
     slots.lazySet(slotOf(target.head().id()), new Recent(target, Deadline.after(KEPT_FOR)));
   }
 
+  public void forget(long tableId) {
+    if (of(tableId) != null) {
+      slots.lazySet(slotOf(tableId), null);
+    }
+  }
+
   /** Forgets those of the requested tables that the read point shows to have flipped. */
   public void forgetMoved(long[] requested, ReadPoint point) {
     for (long id : requested) {

@@ -4,22 +4,29 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.ReadBatch;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.WriteBatch;
+import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Strand;
 import turntable.net.TimeLimits;
+import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.fleet.BatchExchange;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.fleet.SlowReads;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.proxy.dispatch.write.SentWrite;
 
-/** The way from a batch of reads to the catalog and the engines. Nothing here waits. */
+/** The way from a batch to the catalog and the engines. Nothing here waits, unless it says so. */
 public final class BatchLinks {
   /** Between machines, a round trip costs a read more than running twice now and then. */
   private static final long ONE_MACHINE_NANOS = 300_000;
@@ -59,10 +66,10 @@ public final class BatchLinks {
   }
 
   /** Null if B cannot run it. This may take long, unlike the rest. */
-  public @Nullable Shipment shipment(Statement read, Engine engine, ZoneId zone) {
+  public @Nullable Shipment shipment(Statement statement, Engine engine, ZoneId zone) {
     return engine == Engine.A
-        ? links.shipments().forA(read)
-        : links.shipments().forB(read, zone).shipment();
+        ? links.shipments().forA(statement)
+        : links.shipments().forB(statement, zone).shipment();
   }
 
   public boolean hasSparkCluster() {
@@ -81,6 +88,55 @@ public final class BatchLinks {
     return new BatchExchange<>(
             links, node, ReadBatch.REST, batch.id(), batch.reads().size(), strand, listener)
         .start(ReadBatch.RUN, batch);
+  }
+
+  public BatchExchange<?, ?> send(
+      Member node,
+      WriteBatch batch,
+      Strand strand,
+      BatchExchange.Listener<WriteBatch.Answer> listener) {
+    return new BatchExchange<>(
+            links, node, WriteBatch.REST, batch.id(), batch.writes().size(), strand, listener)
+        .start(WriteBatch.RUN, batch);
+  }
+
+  public Address self() {
+    return links.self();
+  }
+
+  public @Nullable Member writer(Engine engine, long tableId) {
+    return links.nodes().writer(engine, tableId);
+  }
+
+  /** Null unless the table was lately written, and a commit id can be made without a read point. */
+  public Request.@Nullable Target recentTarget(long tableId) {
+    Request.Target target = links.written().of(tableId);
+    return target != null && links.positions().keepFresh() != 0 ? target : null;
+  }
+
+  public void noteTarget(Request.Target target) {
+    links.written().note(target);
+  }
+
+  public void forgetTarget(long tableId) {
+    links.written().forget(tableId);
+  }
+
+  /** The id of a new lone write, for which this proxy vouches until {@link #closeWrite}. */
+  public CommitId openWrite(long position) {
+    long id = links.newId();
+    links.open().open(id, position);
+    return new CommitId(Math.max(position, links.positions().fresh()), id);
+  }
+
+  public void closeWrite(CommitId id) {
+    links.open().close(id.unique());
+  }
+
+  /** This waits; see {@link SentWrite#settle}. */
+  public Reply.@Nullable Written settle(
+      SentWrite sent, Statement statement, Invocation invocation, ReadPoint point) {
+    return sent.settle(links, statement, invocation, point);
   }
 
   /** For rows that went to no client, so that they do not count as a statement. */

@@ -183,6 +183,10 @@ public final class Statement {
 
   /** What a table's history shows for this statement's commits. */
   public long shape() {
+    return shapeOf(text);
+  }
+
+  public static long shapeOf(String text) {
     return text.hashCode();
   }
 

@@ -46,6 +46,14 @@ final class WriteAttempt {
   private volatile @Nullable List<Reply.LastValue> foretold;
 
   WriteAttempt(Writing write, Engine engine, Member node) {
+    this(write, engine, node, write.links.newId());
+    if (write.isLone()) {
+      write.budget.requireTimeToCommit();
+    }
+  }
+
+  /** For a request that has its id already. */
+  WriteAttempt(Writing write, Engine engine, Member node, long id) {
     this.write = write;
     this.engine = engine;
     this.node = node;
@@ -54,10 +62,7 @@ final class WriteAttempt {
             ? write.links.shipments().forA(write.statement)
             : requireNonNull(
                 write.links.shipments().forB(write.statement, write.invocation.zone()).shipment());
-    if (write.isLone()) {
-      write.budget.requireTimeToCommit();
-    }
-    this.id = write.links.newId();
+    this.id = id;
   }
 
   long id() {
@@ -161,7 +166,7 @@ final class WriteAttempt {
     };
   }
 
-  private Reply awaitCommit(Exchange exchange, CommitId commitId) {
+  Reply awaitCommit(Exchange exchange, CommitId commitId) {
     try {
       Reply reply = replyOf(exchange);
       if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {

@@ -59,7 +59,9 @@ class GeneratedInterleavingsTest {
   @Test
   void soTheyDoByEveryDetour(@TempDir Path root) throws IOException {
     List<Detour> detours =
-        Detour.chosen().stream().filter(detour -> detour != Detour.REPEATED).toList();
+        Detour.chosen().stream()
+            .filter(detour -> detour != Detour.REPEATED && detour != Detour.REHEARSED)
+            .toList();
     play(
         root,
         Integer.getInteger("interleavings.count", 128),

@@ -1,0 +1,115 @@
+package turntable.engineapi;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.TableHead;
+import turntable.net.Address;
+import turntable.net.Method;
+import turntable.sql.schema.PartitionBounds;
+
+/**
+ * Lone writes by key that a proxy sends to their writer together. Each stands for the {@link
+ * Request} that {@link #requestAt} gives, and is probed, cancelled and resolved as that would be.
+ * None waits for a lock: it is sent back without effect.
+ */
+public record WriteBatch(
+    long id,
+    Address caller,
+    List<ReadBatch.Manner> manners,
+    List<Table> tables,
+    List<Write> writes) {
+  /** The cluster version from which every node knows these. */
+  public static final int SINCE = 7;
+
+  public static final Method<WriteBatch, Answers> RUN =
+      Method.of("engine.writeBatch", WriteBatch.class, Answers.class).perLoop();
+
+  public static final Method<EngineProtocol.Id, Answers> REST =
+      Method.of("engine.restOfWriteBatch", EngineProtocol.Id.class, Answers.class).perLoop();
+
+  /**
+   * @param encoded as in {@link Slots}
+   * @param premises none if a read point that its writes waited for has confirmed their plans and
+   *     given the target
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Table(byte[] encoded, Request.Target target, List<EntryChange> premises) {}
+
+  /**
+   * {@code table} and {@code manner} are places in the batch's lists. The rest is as in a {@link
+   * Call}.
+   *
+   * @param commit its unique part is also the id of the request, and of the owner of its locks
+   * @param slots how many the plan has, all with the one table
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Write(
+      CommitId commit,
+      PlanHash plan,
+      int table,
+      int slots,
+      long shape,
+      byte[] parameters,
+      List<Boolean> binary,
+      int manner,
+      int session,
+      long transactionTime,
+      long statementTime) {}
+
+  public record Answers(List<Answer> ready) implements BatchReply<Answer> {}
+
+  public record Answer(int place, Reply reply) implements BatchReply.Placed {}
+
+  public boolean isConfirmed(int place) {
+    return tables.get(writes.get(place).table()).premises().isEmpty();
+  }
+
+  public Request requestAt(int place) {
+    Write write = writes.get(place);
+    Table table = tables.get(write.table());
+    ReadBatch.Manner manner = manners.get(write.manner());
+    TableHead head = table.target().head();
+    long position = table.target().position();
+    Call call =
+        new Call(
+            write.plan(),
+            null,
+            new Slots(List.of(table.encoded()), Collections.nCopies(write.slots(), 0)),
+            write.shape(),
+            write.parameters(),
+            write.binary(),
+            false,
+            manner.zone(),
+            write.transactionTime(),
+            write.statementTime(),
+            position,
+            Map.of(),
+            List.of(),
+            List.of(new Call.Table(head.id(), head.version(), position, 0, List.of())),
+            List.of(),
+            0,
+            manner.intervalStyle(),
+            null);
+    return new Request(
+        write.commit().unique(),
+        write.commit().unique(),
+        caller,
+        new KeyedWrite(
+            new Request.Attempt(
+                call, table.target(), position, 1, List.of(), PartitionBounds.NONE, List.of()),
+            table.premises(),
+            new Ending.Commit(write.commit())),
+        new Terms(
+            0,
+            manner.memoryBytes(),
+            null,
+            0,
+            write.session(),
+            Terms.NEVER_BATCH,
+            0,
+            manner.share()));
+  }
+}
