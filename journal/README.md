@@ -89,6 +89,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The rules of a batch](decisions/batch-rules.md)
 - [Reads in batches](decisions/read-batches.md)
 - [What a dashboard costs an engine](decisions/dashboards.md)
+- [Writes in batches](decisions/write-batches.md)
 - [Stored functions](decisions/routines.md)
 - [Choosing a statement's route once](decisions/routes.md)
 - [A piece that is rolled back, or lacks a parent](decisions/undone-pieces.md)

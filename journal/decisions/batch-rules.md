@@ -18,7 +18,9 @@ One round is under way at a time, and a session's own settings never change. The
 
 ## Writes
 
-`testing/model/batches.pml` has two guarded debits in one frame, a client that holds a row, and any two of a flip, a crash and a revoked right. All 192,380 states hold.
+This is the model as it stood before anything was built (a2096d5e). [What was built](write-batches.md) has no handles and no empty links, and the model now follows that.
+
+`testing/model/batches.pml` had two guarded debits in one frame, a client that holds a row, and any two of a flip, a crash and a revoked right. All 192,380 states hold.
 
 | Rule | Taken out by | What Spin then finds |
 | --- | --- | --- |

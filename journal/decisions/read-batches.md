@@ -28,4 +28,4 @@ A tester who had not written it found no fault in 49,000 random requests, a roll
 
 ## Not built
 
-Writes, drivers' catalog queries, fused aggregates, and sockets that wake nobody while they rest. The gain so far is about a tenth: see [where the time goes](../runs/where-time-goes.md).
+[Writes](write-batches.md) came later. Drivers' catalog queries, fused aggregates, and sockets that wake nobody while they rest. The gain so far is about a tenth: see [where the time goes](../runs/where-time-goes.md).

@@ -105,6 +105,11 @@ public final class Seating {
       resting = true;
     }
 
+    /** Says that the client is inside a transaction, which may have begun in a batch. */
+    public void stayAwake() {
+      resting = false;
+    }
+
     /** On the client's loop: tells the thread that serves it of a message. */
     public void wake(Thread waiting) {
       if (resting && client.eventLoop() instanceof PacedLoop loop) {

@@ -11,9 +11,9 @@ import turntable.net.Method;
 import turntable.sql.schema.PartitionBounds;
 
 /**
- * Lone writes by key that a proxy sends to their writer together. Each stands for the {@link
- * Request} that {@link #requestAt} gives, and is probed, cancelled and resolved as that would be.
- * None waits for a lock: it is sent back without effect.
+ * Writes by key that a proxy sends to their writer together. Each stands for the {@link Request}
+ * that {@link #requestAt} gives, and is probed, cancelled and resolved as that would be. None waits
+ * for a lock: it is sent back without effect.
  */
 public record WriteBatch(
     long id,
@@ -31,6 +31,8 @@ public record WriteBatch(
       Method.of("engine.restOfWriteBatch", EngineProtocol.Id.class, Answers.class).perLoop();
 
   /**
+   * A table that some of the writes are for.
+   *
    * @param encoded as in {@link Slots}
    * @param premises none if a read point that its writes waited for has confirmed their plans and
    *     given the target
@@ -42,12 +44,11 @@ public record WriteBatch(
    * {@code table} and {@code manner} are places in the batch's lists. The rest is as in a {@link
    * Call}.
    *
-   * @param commit its unique part is also the id of the request, and of the owner of its locks
    * @param slots how many the plan has, all with the one table
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Write(
-      CommitId commit,
+      Ticket ticket,
       PlanHash plan,
       int table,
       int slots,
@@ -58,6 +59,15 @@ public record WriteBatch(
       int session,
       long transactionTime,
       long statementTime) {}
+
+  /** Whose write it is, and how it ends. */
+  public sealed interface Ticket {}
+
+  /** The id's unique part is also that of the request, and of the owner of its locks. */
+  public record Lone(CommitId commit) implements Ticket {}
+
+  /** A step of a transaction, with all the parts that this has for the table so far. */
+  public record Staged(long id, long owner, int step, List<StagedPart> parts) implements Ticket {}
 
   public record Answers(List<Answer> ready) implements BatchReply<Answer> {}
 
@@ -73,6 +83,11 @@ public record WriteBatch(
     ReadBatch.Manner manner = manners.get(write.manner());
     TableHead head = table.target().head();
     long position = table.target().position();
+    Staged step =
+        switch (write.ticket()) {
+          case Staged staged -> staged;
+          case Lone(CommitId commit) -> new Staged(commit.unique(), commit.unique(), 1, List.of());
+        };
     Call call =
         new Call(
             write.plan(),
@@ -88,20 +103,28 @@ public record WriteBatch(
             position,
             Map.of(),
             List.of(),
-            List.of(new Call.Table(head.id(), head.version(), position, 0, List.of())),
+            List.of(new Call.Table(head.id(), head.version(), position, 0, step.parts())),
             List.of(),
             0,
             manner.intervalStyle(),
             null);
     return new Request(
-        write.commit().unique(),
-        write.commit().unique(),
+        step.id(),
+        step.owner(),
         caller,
         new KeyedWrite(
             new Request.Attempt(
-                call, table.target(), position, 1, List.of(), PartitionBounds.NONE, List.of()),
+                call,
+                table.target(),
+                position,
+                step.step(),
+                List.of(),
+                PartitionBounds.NONE,
+                List.of()),
             table.premises(),
-            new Ending.Commit(write.commit())),
+            write.ticket() instanceof Lone(CommitId commit)
+                ? new Ending.Commit(commit)
+                : Ending.STAGE),
         new Terms(
             0,
             manner.memoryBytes(),

@@ -24,7 +24,7 @@ public enum Detour {
   /** Each lone query is sent three times, so that its last run can be in a batch. */
   REPEATED,
 
-  /** Each lone write first runs in a transaction that is rolled back, and so can be in a batch. */
+  /** Each write that is sent by itself is first run and rolled back, and so can be in a batch. */
   REHEARSED;
 
   /** Those that {@code -Ddetours} matches, or all. */

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
@@ -54,6 +55,7 @@ public final class Replay {
   private final String schema;
   private final AtomicInteger names = new AtomicInteger();
   private boolean plansAnew;
+  private Set<String> waiting = Set.of();
 
   /** The detour's functions go into {@code schema}. */
   public Replay(Detour detour, String schema) {
@@ -67,6 +69,11 @@ public final class Replay {
    */
   public void planAnewEachTime() {
     plansAnew = true;
+  }
+
+  /** These are not rehearsed, or the rehearsal would be the one to wait. */
+  public void expectWaitsOf(Set<String> requests) {
+    waiting = requests;
   }
 
   private static Pattern form(String expression) {
@@ -138,10 +145,12 @@ public final class Replay {
         }
       }
       if (detour == Detour.REHEARSED
+          && !waiting.contains(request)
           && all.size() == 1
           && has(WRITE, all.getFirst().sql())
-          && driver.getTransactionState() == TransactionState.IDLE) {
-        rehearse(all.getFirst().sql(), statement);
+          && driver.getTransactionState() != TransactionState.FAILED) {
+        rehearse(
+            all.getFirst().sql(), statement, driver.getTransactionState() == TransactionState.OPEN);
       }
       boolean hasRows =
           statement.execute(all.stream().map(Sent::sql).collect(Collectors.joining("\n;")));
@@ -161,14 +170,15 @@ public final class Replay {
     }
   }
 
-  private static void rehearse(String write, Statement statement) throws SQLException {
-    statement.execute("BEGIN");
+  private static void rehearse(String write, Statement statement, boolean inBlock)
+      throws SQLException {
+    statement.execute(inBlock ? "SAVEPOINT rehearsal" : "BEGIN");
     try {
       statement.execute(write);
     } catch (SQLException _) {
       // The run that counts will tell.
     }
-    statement.execute("ROLLBACK");
+    statement.execute(inBlock ? "ROLLBACK TO rehearsal; RELEASE rehearsal" : "ROLLBACK");
   }
 
   private static String read(ResultSet rows, Reader reader) throws SQLException {

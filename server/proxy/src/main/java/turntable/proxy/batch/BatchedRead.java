@@ -52,6 +52,11 @@ final class BatchedRead extends BatchedStatement {
   /** Throws unless it may run in a batch. */
   BatchedRead(Desk desk, ClientRequest request, Decisions.Audience audience, Entries entries) {
     super(desk, request, audience, entries);
+    for (long id : tableIds) {
+      if (steps != null && steps.partsFor(id) > 0) {
+        throw new MissedException(Miss.SESSION);
+      }
+    }
     requireWorthTrying(Miss.SIZE);
     cacheKey = settings.resultCache() && dependsOnlyOnRows() ? cacheKey() : null;
   }
@@ -94,7 +99,8 @@ final class BatchedRead extends BatchedStatement {
 
   @Override
   @Nullable CompletionStage<?> queueBehindItsLike() {
-    Target likely = slow == null ? likelyTarget() : null;
+    // Others may be waiting for its transaction's rows.
+    Target likely = slow == null && steps == null ? likelyTarget() : null;
     return likely == null ? null : placeAt(likely).turn();
   }
 

@@ -2,6 +2,7 @@ package turntable.proxy.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
@@ -17,6 +18,7 @@ import turntable.controlapi.Quarantine;
 import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Terms;
 import turntable.metadata.Entries;
+import turntable.proxy.dispatch.QuickSteps;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.drift.DriftGuard;
@@ -44,7 +46,10 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
   final byte[] parameters;
   Reception.@Nullable Place place;
 
-  /** Null until it has been confirmed, or a write has assumed it. */
+  /** Null unless its transaction has locked or changed rows, or is about to. */
+  @Nullable QuickSteps steps;
+
+  /** Null until it has been confirmed. */
   @Nullable ReadPoint point;
 
   /** A node that vanished while it had the statement. */
@@ -69,6 +74,10 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
     choice = requireNonNull(part.choice);
     decision = choice.decision();
     tableIds = choice.tableIds();
+    steps = session.transaction().writtenSteps();
+    if (steps != null && !steps.hasFreshLocks()) {
+      throw new MissedException(Miss.SESSION);
+    }
 
     Decision.InZone cleared = decision.zones.get(settings.zone());
     quarantine = services.drift().quarantine();
@@ -98,6 +107,17 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
     }
   }
 
+  /** Its transaction may say nothing unless its read point shows that it has kept its locks. */
+  final void askAboutLocks(LongSet asked) {
+    if (steps != null) {
+      steps.askAboutLocks(asked);
+    }
+  }
+
+  ReadPoint pointOfRun() {
+    return requireNonNull(point);
+  }
+
   /** Whether the definitions have changed since it was chosen. */
   boolean isStaleAt(ReadPoint confirmed) {
     return entries.definitionsAt() < confirmed.definitionsAt();
@@ -109,6 +129,9 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
         throw new MissedException(Miss.DEFINITIONS);
       }
       table.note(headOf(table, confirmed));
+    }
+    if (steps != null && !steps.keepsLocksThrough(confirmed)) {
+      throw new MissedException(Miss.SESSION);
     }
     point = confirmed;
   }
@@ -192,7 +215,7 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
               settings.forcedEngine(),
               session.newCancellation(),
               null);
-      run = new DriftGuard.Run(plan().statement(), invocation, requireNonNull(point));
+      run = new DriftGuard.Run(plan().statement(), invocation, pointOfRun());
     }
     return run;
   }

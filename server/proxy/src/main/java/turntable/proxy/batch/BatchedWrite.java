@@ -2,16 +2,13 @@ package turntable.proxy.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
-import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Reply;
@@ -23,28 +20,26 @@ import turntable.net.RpcException;
 import turntable.proxy.constraint.KeySides;
 import turntable.proxy.dispatch.read.BatchLinks;
 import turntable.proxy.dispatch.result.Result.Chunk;
-import turntable.proxy.dispatch.retry.Cancellation;
-import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
-import turntable.proxy.dispatch.write.SentWrite;
-import turntable.proxy.drift.DriftGuard;
-import turntable.sql.SqlException;
 
 /**
- * One write by key, which is a transaction by itself, on its way through a round. Once it has left,
- * its session runs it again only if it is known to have had no effect. See
- * testing/model/batches.pml.
+ * One write by key on its way through a round. Once it has left, its session runs it again only
+ * after its thread has made sure that it had no effect.
  */
-final class BatchedWrite extends BatchedStatement {
-  /** Null unless it may commit, or has. */
-  @Nullable SentWrite sent;
+abstract sealed class BatchedWrite extends BatchedStatement implements Unsettled
+    permits LoneWrite, StagedWrite {
+  final BatchLinks links;
+  final long tableId;
 
-  private final BatchLinks links;
-  private final long tableId;
+  /** Also completed after its round is done with it. */
+  final CompletableFuture<Reply> reply = new CompletableFuture<>();
 
-  /** What the catalog must check as it commits, since no read point has. */
-  private List<EntryChange> premises = List.of();
+  /** Whether its writer may have it, or has run it. */
+  private boolean isOut;
+
+  /** Null unless it has left before its own read point came. */
+  private @Nullable ReadPoint assumed;
 
   private @Nullable Member writer;
 
@@ -53,13 +48,6 @@ final class BatchedWrite extends BatchedStatement {
     super(desk, request, audience, entries);
     links = desk.batches.links;
     tableId = tableIds[0];
-    if (request.parts.size() > 1
-        || session.transaction().inBlock()
-        || session.transaction().mayHoldLocks()
-        || settings.defaultReadOnly()
-        || !settings.defaultIsolation().equals("read committed")) {
-      throw new MissedException(Miss.SESSION);
-    }
     // Its portal might be suspended.
     if (part.limit > 0 && decision.description != null) {
       throw new MissedException(Miss.MESSAGES);
@@ -71,11 +59,23 @@ final class BatchedWrite extends BatchedStatement {
     requireWorthTrying(Miss.ROWS);
   }
 
+  /** Adds what it asks the round's read point, and returns whether it needs one. */
+  abstract boolean ask(LongSet asked);
+
+  /** Takes the last steps before it leaves, after which nothing may fail. */
+  abstract WriteBatch.Ticket open();
+
+  /** For its writer's reply that it has run. */
+  abstract void take(Reply.Written written);
+
+  /** For its writer's reply that it had no effect. Returns whether nothing is left to undo. */
+  abstract boolean closeUnused();
+
   /**
-   * Takes an earlier read point for its own, if its table's writer should be open and no definition
-   * is likely to change before it commits.
+   * Goes by an earlier read point, if its table's writer should be open and no definition is likely
+   * to change meanwhile.
    */
-  boolean assumePoint() {
+  final boolean assumePoint() {
     Request.Target target = Premises.areStill(entries) ? links.recentTarget(tableId) : null;
     ReadPoint earlier =
         target == null
@@ -86,18 +86,33 @@ final class BatchedWrite extends BatchedStatement {
         || !earlier.hasAsDefinedAt(tableId, choice.slots()[0].item.entry().definedAt())) {
       return false;
     }
-    point = earlier;
-    premises = Premises.allOf(entries).conditions();
+    assumed = earlier;
     return true;
   }
 
-  private Request.Target target() {
-    ReadPoint at = requireNonNull(point);
-    return new Request.Target(headOf(choice.slots()[0], at), at.position());
+  final boolean hasAssumedPoint() {
+    return assumed != null;
   }
 
-  private Engine engine() {
-    return headOf(choice.slots()[0], requireNonNull(point)).route().engine();
+  final boolean isOut() {
+    return isOut;
+  }
+
+  @Override
+  final ReadPoint pointOfRun() {
+    return assumed != null ? assumed : super.pointOfRun();
+  }
+
+  final Request.Target target() {
+    return new Request.Target(headOf(choice.slots()[0], pointOfRun()), pointOfRun().position());
+  }
+
+  final Engine engine() {
+    return headOf(choice.slots()[0], pointOfRun()).route().engine();
+  }
+
+  final Member writer() {
+    return requireNonNull(writer);
   }
 
   private @Nullable Shipment shipment() {
@@ -105,7 +120,7 @@ final class BatchedWrite extends BatchedStatement {
   }
 
   /** Throws if it cannot be sent as it is. */
-  Member chooseWriter() {
+  final Member chooseWriter() {
     if (engine() == Engine.B && !inZone.clearance().admitsB()) {
       throw new MissedException(Miss.DRIFT);
     }
@@ -121,21 +136,31 @@ final class BatchedWrite extends BatchedStatement {
     return node;
   }
 
-  WriteBatch.Table table() {
-    return new WriteBatch.Table(choice.slots()[0].encoded, target(), premises);
+  final WriteBatch.Table table() {
+    return new WriteBatch.Table(
+        choice.slots()[0].encoded,
+        target(),
+        assumed == null ? List.of() : Premises.allOf(entries).conditions());
   }
 
-  /** Does all that could fail once it has committed. The arguments are places in its batch. */
-  WriteBatch.Write depart(int table, int manner) {
+  /** The arguments are places in its batch. */
+  final WriteBatch.Write depart(int table, int manner) {
     long shape =
         decision.isTemplate()
             ? Statement.shapeOf(choice.sharedText())
             : decision.statement().shape();
+    // This may be refused, which must not follow a commit.
     desk.keepStatements(request);
-    CommitId id = links.openWrite(requireNonNull(point).position());
-    sent = new SentWrite(engine(), requireNonNull(writer), id, new CompletableFuture<>());
+    WriteBatch.Ticket ticket;
+    try {
+      ticket = open();
+    } catch (RuntimeException failure) {
+      desk.forgetStatements(request);
+      throw failure;
+    }
+    isOut = true;
     return new WriteBatch.Write(
-        id,
+        ticket,
         requireNonNull(shipment()).hash(),
         table,
         choice.slots().length,
@@ -148,96 +173,63 @@ final class BatchedWrite extends BatchedStatement {
         session.statementTime());
   }
 
-  /**
-   * For its writer's reply. Any error may be one of an old plan, so the general path finds it
-   * again.
-   */
-  void take(Reply reply) {
-    switch (reply) {
-      case Reply.Written written -> answer(written);
-      case Reply.Again _, Reply.Failed _ -> {
+  /** Any error may be one of an old plan, so the general path finds it again. */
+  final void hear(Reply heard) {
+    if (heard instanceof Reply.Written written) {
+      take(written);
+    } else if (wasSentBack()) {
+      decision.odds.wasted();
+      if (closeUnused()) {
         noteNoEffect();
-        decision.odds.wasted();
-        throw new MissedException(
-            reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.NOT_CACHED
-                ? Miss.PLAN
-                : Miss.ROWS);
       }
-      default -> throw new MissedException(Miss.TROUBLE);
+      throw new MissedException(
+          heard instanceof Reply.Again(Reply.Why why) && why == Reply.Why.NOT_CACHED
+              ? Miss.PLAN
+              : Miss.ROWS);
+    } else {
+      throw new MissedException(Miss.TROUBLE);
     }
   }
 
-  private void answer(Reply.Written written) {
-    links.closeWrite(requireNonNull(sent).id());
-    if (premises.isEmpty()) {
+  final boolean wasSentBack() {
+    return reply.state() == Future.State.SUCCESS
+        && (reply.resultNow() instanceof Reply.Again || reply.resultNow() instanceof Reply.Failed);
+  }
+
+  final void answer(Reply.Written written, long transactionTime) {
+    if (assumed == null) {
       links.noteTarget(target());
     }
-    long transactionTime = session.transaction().startTime();
-    session.transaction().rollback();
     Reply.Rows rows = written.returned();
     reply(engine(), new Chunk(rows.dataRows(), rows.count()), written.count(), transactionTime);
   }
 
   private void noteNoEffect() {
-    links.closeWrite(requireNonNull(sent).id());
-    sent = null;
+    isOut = false;
     desk.forgetStatements(request);
     // Without a read point, the next attempt would fare no better.
     links.forgetTarget(tableId);
   }
 
   @Override
-  void giveBack(Miss reason, boolean refused) {
-    if (sent == null) {
-      super.giveBack(reason, refused);
-    } else {
+  final void giveBack(Miss reason, boolean refused) {
+    if (isOut) {
       end();
-      desk.leaveUnsettled(this);
+      desk.leaveUnsettled(request, reason, this);
+    } else {
+      super.giveBack(reason, refused);
     }
   }
 
-  /**
-   * On its session's thread, which may wait. It answers the client, or leaves the request to be run
-   * from its start.
-   */
-  void settle(Function<Throwable, SqlException> explain) {
-    Reply.Written written;
-    try {
-      Effect.notePossible();
-      written = awaitOutcome();
-    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      links.closeWrite(requireNonNull(sent).id());
-      leavePlace();
-      desk.replyWithError(request, explain.apply(failure), System.nanoTime() - startedAt);
-      return;
-    }
-    if (written != null) {
-      Effect.noteMade();
-      leavePlace();
-      answer(written);
-      return;
-    }
-    SentWrite over = requireNonNull(sent);
-    if (over.reply().state() == Future.State.FAILED
-        && over.reply().exceptionNow() instanceof RpcException failure
+  /** For its session's thread, which has found that it had no effect. */
+  final void leaveToGeneralPath(Miss reason) {
+    if (reply.state() == Future.State.FAILED
+        && reply.exceptionNow() instanceof RpcException failure
         && failure.reason() == RpcException.Reason.DISCONNECTED) {
-      lost = over.node();
+      lost = writer;
     }
     noteNoEffect();
     boolean _ = isCancelled(System.nanoTime());
-    giveBack(Miss.TROUBLE, false);
-  }
-
-  private Reply.@Nullable Written awaitOutcome() {
-    DriftGuard.Run run = wholeRun(session.transaction().startTime());
-    Cancellation cancellation = run.invocation().cancellation();
-    session.clock().start(settings);
-    session.startRunning(cancellation);
-    try {
-      Optional.ofNullable(session.clock().missedCancel()).ifPresent(cancellation::cancel);
-      return links.settle(requireNonNull(sent), run.statement(), run.invocation(), run.point());
-    } finally {
-      session.stopRunning();
-    }
+    giveBack(reason, false);
   }
 }

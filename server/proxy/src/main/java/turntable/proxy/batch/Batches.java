@@ -19,13 +19,16 @@ public final class Batches {
   /** Statements since the proxy started. */
   public record Counts(long served, Map<Miss, Long> missed) {}
 
+  /** Those of one network thread. Others may wait for the sessions in the urgent one. */
+  record Rounds(Round paced, Round urgent) {}
+
   final Services services;
   final BatchLinks links;
   final Decisions decisions;
   final Reception reception;
 
   private final LongConsumer timings;
-  private final Map<Strand, Round> rounds = new ConcurrentHashMap<>();
+  private final Map<Strand, Rounds> rounds = new ConcurrentHashMap<>();
   private final LongAdder served = new LongAdder();
   private final Map<Miss, LongAdder> missed = new EnumMap<>(Miss.class);
 
@@ -39,8 +42,9 @@ public final class Batches {
     Stream.of(Miss.values()).forEach(reason -> missed.put(reason, new LongAdder()));
   }
 
-  Round roundOn(Strand strand) {
-    return rounds.computeIfAbsent(strand, own -> new Round(this, own));
+  Rounds roundsOn(Strand strand) {
+    return rounds.computeIfAbsent(
+        strand, own -> new Rounds(new Round(this, own, false), new Round(this, own, true)));
   }
 
   /** For an answer whose rows go to no client. */

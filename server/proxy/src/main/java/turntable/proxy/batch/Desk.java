@@ -25,6 +25,8 @@ import turntable.net.Deadline;
 import turntable.proxy.cursor.Cursor;
 import turntable.proxy.cursor.Portal;
 import turntable.proxy.cursor.Portals;
+import turntable.proxy.dispatch.commit.Committing;
+import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
@@ -68,6 +70,8 @@ public final class Desk implements ClientRequest.Meanings {
   /** A request that a batch gave back after it had begun. {@code place} has been admitted. */
   public record Begun(Reception.@Nullable Place place, boolean refused, @Nullable Member lost) {}
 
+  private record Left(ClientRequest request, Miss reason, Unsettled what) {}
+
   private record Lesson(String text, List<SqlType> declared) {}
 
   private record WithoutClock(ZoneId timeZone, IntervalStyle intervalStyle) implements Environment {
@@ -88,6 +92,8 @@ public final class Desk implements ClientRequest.Meanings {
   private final Connection connection;
   private final PreparedStatements statements;
   private final Portals portals;
+  private final RetryBudget budget;
+  private Batches.@Nullable Rounds rounds;
 
   /** Those under which it was lent. The end of a transaction may bring others back. */
   private Values settings;
@@ -107,8 +113,8 @@ public final class Desk implements ClientRequest.Meanings {
   private @Nullable Lesson lesson;
   private @Nullable Begun begun;
 
-  /** A write that has left in a batch, whose outcome the session's thread must wait for. */
-  private @Nullable BatchedWrite unsettled;
+  /** Null unless the session's thread must settle this before anything else. */
+  private @Nullable Left left;
 
   /** The last statement, if its unnamed portal would still be open. */
   private ClientRequest.@Nullable Part lastBound;
@@ -118,12 +124,14 @@ public final class Desk implements ClientRequest.Meanings {
       Connection connection,
       PreparedStatements statements,
       Portals portals,
+      RetryBudget budget,
       Batches batches) {
     this.session = session;
     this.transaction = session.transaction();
     this.connection = connection;
     this.statements = statements;
     this.portals = portals;
+    this.budget = budget;
     this.batches = batches;
     this.settings = session.settings().values();
   }
@@ -135,7 +143,7 @@ public final class Desk implements ClientRequest.Meanings {
   /** A read that is forced to engine A must be noted as a need of it. */
   private boolean allowsBatches() {
     Values now = session.settings().values();
-    return transaction.hasOnlyRead()
+    return transaction.isPlain()
         && batches.services.catalog().version() >= Math.max(ReadBatch.SINCE, WriteBatch.SINCE)
         && Shortcut.BATCH.allows(session.host().state().conditions())
         && now.forcedEngine() != Engine.A
@@ -149,31 +157,43 @@ public final class Desk implements ClientRequest.Meanings {
   public void lend() {
     settings = session.settings().values();
     audienceUnder = null;
-    Round round = batches.roundOn(connection.seat().strand());
+    rounds = batches.roundsOn(connection.seat().strand());
     long first = settings.idleMillis(false);
     long second = settings.idleMillis(true);
     long millis = first == 0 || second == 0 ? Math.max(first, second) : Math.min(first, second);
     connection.lend(
-        () -> round.welcome(this), millis == 0 ? null : Deadline.after(Duration.ofMillis(millis)));
+        () -> round().welcome(this),
+        millis == 0 ? null : Deadline.after(Duration.ofMillis(millis)));
     reopenPortal();
   }
 
   /**
-   * After {@link #lend}, and before anything else: ends the doubt about a write that a batch has
-   * left. Returns whether there was one. Its client has then had its answer, or else the write had
-   * no effect and its messages are still queued.
-   *
-   * @param explain gives the error that tells the truth about a failure
+   * After {@link #lend}, and before anything else: ends the doubt about a write or a commit that a
+   * batch has left. Returns whether there was one. See {@link Unsettled#settle}.
    */
-  public boolean settleWrite(RetryBudget budget, Function<Throwable, SqlException> explain) {
-    BatchedWrite write = unsettled;
-    if (write == null) {
+  public boolean settle(Function<Throwable, SqlException> explain) {
+    Left due = left;
+    if (due == null) {
       return false;
     }
-    unsettled = null;
-    budget.begin(write.request.arrivedAt);
-    write.settle(explain);
+    left = null;
+    budget.begin(due.request().arrivedAt);
+    due.what().settle(due.reason(), explain);
+    reopenPortal();
     return true;
+  }
+
+  /** The one that takes its next request. */
+  Round round() {
+    Batches.Rounds both = requireNonNull(rounds);
+    return transaction.writtenSteps() == null ? both.paced() : both.urgent();
+  }
+
+  /** For work that must be known as this session's, as it would be on its own thread. */
+  void asSession(Runnable work) {
+    ScopedValue.where(
+            OpenWork.HOLDER, new OpenWork.Holder(session.databaseId(), session.processId()))
+        .run(() -> budget.during(work));
   }
 
   /** The client may still describe it, or ask it for more rows. */
@@ -188,7 +208,7 @@ public final class Desk implements ClientRequest.Meanings {
           new Answer(
               part.statement instanceof Planned query ? query.fields() : null,
               () -> null,
-              rows -> "SELECT " + rows);
+              rows -> (part.choice == null ? "" : part.choice.decision().tag) + rows);
       var _ =
           portal.start(() -> new Cursor(none, Cursor.Scrolling.NEVER, false, session)).forward(1);
       portals.put("", portal);
@@ -249,14 +269,14 @@ public final class Desk implements ClientRequest.Meanings {
         ClientRequest request = nextRequest();
         Choice choice = request.last().choice;
         if (choice != null) {
-          BatchedStatement statement =
-              choice.decision().model.writes()
-                  ? new BatchedWrite(
-                      this, request, requireNonNull(audience), requireNonNull(entries))
-                  : new BatchedRead(
-                      this, request, requireNonNull(audience), requireNonNull(entries));
+          BatchedStatement statement = statementOf(request, choice);
           lesson = null;
           return statement;
+        }
+        if (request.last().control instanceof Statement.Commit
+            && transaction.writtenSteps() != null) {
+          commit(request);
+          return null;
         }
         control(request);
       }
@@ -267,6 +287,47 @@ public final class Desk implements ClientRequest.Meanings {
       entries = null;
     }
     return null;
+  }
+
+  private BatchedStatement statementOf(ClientRequest request, Choice choice) {
+    Decisions.Audience own = requireNonNull(audience);
+    Entries known = requireNonNull(entries);
+    if (!choice.decision().model.writes()) {
+      return new BatchedRead(this, request, own, known);
+    }
+    if (transaction.inBlock()
+        ? transaction.modes().readOnly()
+        : transaction.mayHoldLocks()
+            || settings.defaultReadOnly()
+            || !settings.defaultIsolation().equals("read committed")) {
+      throw new MissedException(Miss.SESSION);
+    }
+    if (!transaction.inBlock() && request.parts.size() == 1) {
+      return new LoneWrite(this, request, own, known);
+    }
+    // The whole transaction may be here, and then does better as one piece.
+    if (transaction.isBlank() && connection.received() - connection.taken() > request.messages) {
+      throw new MissedException(Miss.MESSAGES);
+    }
+    return new StagedWrite(this, request, own, known);
+  }
+
+  private void commit(ClientRequest request) {
+    Round round = round();
+    arrive(request);
+    keepStatements(request);
+    Committing.Submitted submitted = null;
+    try {
+      submitted = transaction.submitAtOnce();
+    } finally {
+      if (submitted == null) {
+        forgetStatements(request);
+      }
+    }
+    if (submitted == null) {
+      throw new MissedException(Miss.SESSION);
+    }
+    round.await(new BatchedCommit(this, request, submitted), this);
   }
 
   static Miss reasonFor(RuntimeException failure) {
@@ -280,7 +341,8 @@ public final class Desk implements ClientRequest.Meanings {
   }
 
   private ClientRequest nextRequest() {
-    if (!session.settings().values().equals(settings)) {
+    // Its own batches may have made its transaction too large.
+    if (!session.settings().values().equals(settings) || !transaction.isPlain()) {
       throw new MissedException(Miss.SESSION);
     }
     entries = transaction.view().soundEntries();
@@ -370,15 +432,25 @@ public final class Desk implements ClientRequest.Meanings {
       throw new MissedException(Miss.DEFINITIONS);
     }
     keepStatements(request);
-    if (begins) {
-      transaction.openBlock();
-    }
     if (inBlock) {
-      transaction.countStatement();
-      transaction.modes().noteQueried();
+      goOnInBlock();
     } else {
       transaction.rollback();
     }
+  }
+
+  /** Throws unless a write in a transaction may be answered. */
+  void finishWrite(long tableId) {
+    if (!transaction.locks().noteWriteOf(tableId)) {
+      throw new MissedException(Miss.DEFINITIONS);
+    }
+    goOnInBlock();
+  }
+
+  private void goOnInBlock() {
+    transaction.openBlock();
+    transaction.countStatement();
+    transaction.modes().noteQueried();
   }
 
   void keepStatements(ClientRequest request) {
@@ -409,6 +481,10 @@ public final class Desk implements ClientRequest.Meanings {
         request,
         nanos,
         (part, replies) -> {
+          if (part.control != null) {
+            replies.commandComplete(tagOf(part.control));
+            return;
+          }
           replies.encoded(dataRows);
           Decision decision = requireNonNull(part.choice).decision();
           if (part.limit > 0 && count == part.limit && decision.description != null) {
@@ -419,7 +495,7 @@ public final class Desk implements ClientRequest.Meanings {
         });
   }
 
-  /** For a write that may have committed, and so cannot be run again to find its error. */
+  /** For a request that may have committed, and so cannot be run again to find its error. */
   void replyWithError(ClientRequest request, SqlException error, long nanos) {
     reply(request, nanos, (_, replies) -> replies.error(error));
   }
@@ -445,12 +521,13 @@ public final class Desk implements ClientRequest.Meanings {
       if (part.isDescribed) {
         describe(part, replies);
       }
-      if (part.control != null) {
-        replies.commandComplete(tagOf(part.control));
-      } else {
+      if (part.equals(request.last())) {
         result.accept(part, replies);
+        batches.countServed(nanos);
+      } else {
+        replies.commandComplete(tagOf(requireNonNull(part.control)));
+        batches.countServed(0);
       }
-      batches.countServed(part.control != null ? 0 : nanos);
     }
 
     session.ready(() -> {
@@ -488,8 +565,8 @@ public final class Desk implements ClientRequest.Meanings {
   }
 
   /** The session stays active, and its messages stay queued. */
-  void leaveUnsettled(BatchedWrite write) {
-    unsettled = write;
+  void leaveUnsettled(ClientRequest request, Miss reason, Unsettled what) {
+    left = new Left(request, reason, what);
     connection.giveBack();
   }
 

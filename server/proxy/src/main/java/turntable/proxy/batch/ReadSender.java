@@ -33,11 +33,12 @@ final class ReadSender {
     this.strand = strand;
   }
 
-  /** Adds what the read must ask its read point. */
-  void start(BatchedRead read, boolean mayStartEarly, LongSet asked) {
+  /** Adds what the read asks the round's read point, which it always needs. */
+  boolean start(BatchedRead read, boolean mayStartEarly, LongSet asked) {
     for (long id : read.tableIds) {
       asked.add(id);
     }
+    read.askAboutLocks(asked);
     BatchedRead.Target target = mayStartEarly ? read.earlyTarget() : null;
     if (target != null) {
       long question = read.askAboutKey();
@@ -47,6 +48,7 @@ final class ReadSender {
       read.isEarly = true;
       sendTo(read, target, 0);
     }
+    return true;
   }
 
   /** For a read that has just been given its read point. */

@@ -1,5 +1,6 @@
 package turntable.proxy.batch;
 
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -35,6 +36,7 @@ final class Round {
   private final Batches batches;
   private final BatchLinks links;
   private final Strand strand;
+  private final boolean urgent;
   private final ReadSender reads;
   private final WriteSender writes;
 
@@ -45,9 +47,12 @@ final class Round {
   private final Set<BatchedStatement> queued = new LinkedHashSet<>();
   private final List<Group> groups = new ArrayList<>();
   private final List<BatchExchange<?, ?>> exchanges = new ArrayList<>();
+  private final List<BatchedCommit> commits = new ArrayList<>();
   private boolean isTicking;
 
-  Round(Batches batches, Strand strand) {
+  /** A round that is {@code urgent} begins at once, however its loop is paced. */
+  Round(Batches batches, Strand strand, boolean urgent) {
+    this.urgent = urgent;
     this.batches = batches;
     this.links = batches.links;
     this.strand = strand;
@@ -68,7 +73,11 @@ final class Round {
   private void askForRound() {
     if (!isAsked) {
       isAsked = true;
-      strand.atNextRound(this::begin);
+      if (urgent) {
+        strand.execute(this::begin);
+      } else {
+        strand.atNextRound(this::begin);
+      }
     }
   }
 
@@ -109,9 +118,7 @@ final class Round {
     }
     if (statement.hasEnded) {
       statement.leavePlace();
-      if (statement.desk.hasMore()) {
-        add(statement.desk);
-      }
+      goOnWith(statement.desk);
     }
   }
 
@@ -185,45 +192,81 @@ final class Round {
   private void start(List<BatchedStatement> statements) {
     boolean mayStartEarly = links.mayStartEarly(strand);
     LongSet asked = new LongLinkedOpenHashSet(statements.size());
+    List<BatchedStatement> asking = new ArrayList<>(statements.size());
     for (BatchedStatement each : statements) {
       step(
           each,
           statement -> {
-            switch (statement) {
-              case BatchedRead read -> reads.start(read, mayStartEarly, asked);
-              case BatchedWrite write -> writes.start(write, asked);
+            boolean asks =
+                switch (statement) {
+                  case BatchedRead read -> reads.start(read, mayStartEarly, asked);
+                  case BatchedWrite write -> writes.start(write, asked);
+                };
+            if (asks) {
+              asking.add(statement);
             }
           });
     }
-    if (!asked.isEmpty()) {
-      var _ =
-          links
-              .readPoint(asked.toLongArray())
-              .whenCompleteAsync((point, _) -> confirm(statements, point), strand);
+    if (!asking.isEmpty()) {
+      askForPoint(asking, asked);
     }
     send();
     groups.add(new Group(statements, System.nanoTime()));
     keepTicking();
   }
 
+  private void askForPoint(List<BatchedStatement> statements, LongSet asked) {
+    var _ =
+        links
+            .readPoint(asked.toLongArray())
+            .whenCompleteAsync((point, _) -> confirm(statements, point), strand);
+  }
+
+  /** For a write that needs a later read point than its first. */
+  void askAgain(BatchedWrite write) {
+    LongSet asked = new LongArraySet();
+    boolean _ = write.ask(asked);
+    askForPoint(List.of(write), asked);
+  }
+
   private void confirm(List<BatchedStatement> statements, @Nullable ReadPoint point) {
     for (BatchedStatement each : statements) {
-      if (!each.hasEnded && each.point == null) {
-        step(
-            each,
-            statement -> {
-              if (point == null || statement.isStaleAt(point)) {
-                throw new MissedException(point == null ? Miss.TROUBLE : Miss.DEFINITIONS);
-              }
-              statement.confirm(point);
-              switch (statement) {
-                case BatchedRead read -> reads.goOn(read);
-                case BatchedWrite write -> writes.goOn(write);
-              }
-            });
-      }
+      step(
+          each,
+          statement -> {
+            if (point == null || statement.isStaleAt(point)) {
+              throw new MissedException(point == null ? Miss.TROUBLE : Miss.DEFINITIONS);
+            }
+            statement.confirm(point);
+            switch (statement) {
+              case BatchedRead read -> reads.goOn(read);
+              case BatchedWrite write -> writes.goOn(write);
+            }
+          });
     }
     send();
+  }
+
+  /** Has the commit answered once its outcome comes. */
+  void await(BatchedCommit commit, Desk desk) {
+    commits.add(commit);
+    keepTicking();
+    var _ =
+        commit
+            .outcome()
+            .whenCompleteAsync(
+                (_, _) -> {
+                  if (commit.takeOutcome()) {
+                    goOnWith(desk);
+                  }
+                },
+                strand);
+  }
+
+  private static void goOnWith(Desk desk) {
+    if (desk.hasMore()) {
+      desk.round().add(desk);
+    }
   }
 
   private void send() {
@@ -248,6 +291,7 @@ final class Round {
   private void tick() {
     long now = System.nanoTime();
     exchanges.removeIf(BatchExchange::tend);
+    commits.removeIf(commit -> commit.tend(now));
     queued.removeIf(statement -> {
       if (!statement.hasEnded && statement.nanosAt(now) > LONGEST_QUEUED_NANOS) {
         statement.giveBack(Miss.TROUBLE, true);
@@ -264,7 +308,7 @@ final class Round {
       return group.statements().isEmpty();
     });
     isTicking = false;
-    if (!(exchanges.isEmpty() && queued.isEmpty() && groups.isEmpty())) {
+    if (!(exchanges.isEmpty() && commits.isEmpty() && queued.isEmpty() && groups.isEmpty())) {
       keepTicking();
     }
   }

@@ -1,7 +1,5 @@
 package turntable.proxy.batch;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +13,6 @@ import turntable.net.RpcException;
 import turntable.net.Strand;
 import turntable.proxy.dispatch.fleet.BatchExchange;
 import turntable.proxy.dispatch.read.BatchLinks;
-import turntable.proxy.dispatch.write.SentWrite;
 
 /** Sends a round's writes, one batch to each writer, and takes their answers. */
 final class WriteSender {
@@ -30,18 +27,21 @@ final class WriteSender {
     this.strand = strand;
   }
 
-  /** Adds its table to those asked about, unless it can do without a read point. */
-  void start(BatchedWrite write, LongSet asked) {
-    if (write.assumePoint()) {
+  /** Returns whether it needs the round's read point, and adds what it asks that. */
+  boolean start(BatchedWrite write, LongSet asked) {
+    boolean leavesNow = write.assumePoint();
+    boolean asks = write.ask(asked);
+    if (leavesNow) {
       goOn(write);
-    } else {
-      asked.add(write.tableIds[0]);
     }
+    return asks;
   }
 
   /** For a write that has its read point. {@link #send} must follow in the same task. */
   void goOn(BatchedWrite write) {
-    toSend.computeIfAbsent(write.chooseWriter(), _ -> new Frame()).add(write);
+    if (!write.isOut()) {
+      toSend.computeIfAbsent(write.chooseWriter(), _ -> new Frame()).add(write);
+    }
   }
 
   void send() {
@@ -63,7 +63,6 @@ final class WriteSender {
     private final List<WriteBatch.Table> tables = new ArrayList<>();
     private final List<WriteBatch.Write> encoded = new ArrayList<>();
     private final List<BatchedWrite> writes = new ArrayList<>();
-    private final List<SentWrite> sent = new ArrayList<>();
 
     void add(BatchedWrite write) {
       WriteBatch.Table table = write.table();
@@ -74,7 +73,6 @@ final class WriteSender {
       }
       encoded.add(write.depart(place, write.placeAmong(manners)));
       writes.add(write);
-      sent.add(requireNonNull(write.sent));
     }
 
     WriteBatch toBatch() {
@@ -84,13 +82,13 @@ final class WriteSender {
     @Override
     public void answered(WriteBatch.Answer answer) {
       Reply reply = answer.reply();
-      sent.get(answer.place()).reply().complete(reply);
-      round.step(writes.get(answer.place()), write -> write.take(reply));
+      writes.get(answer.place()).reply.complete(reply);
+      round.step(writes.get(answer.place()), write -> write.hear(reply));
     }
 
     @Override
     public void failed(int place, RpcException why) {
-      sent.get(place).reply().completeExceptionally(why);
+      writes.get(place).reply.completeExceptionally(why);
       isOverdue(place);
     }
 

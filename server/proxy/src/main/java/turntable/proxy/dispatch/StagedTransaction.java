@@ -341,22 +341,13 @@ public final class StagedTransaction implements Transaction {
       Request.Target target, Definition.Table table, StagedPart part, Member writer) {
     afterStaging = null;
     Grant grant = part.grant();
-    boolean ahead = grant != null && holdsLocks() && isAheadOfLocks(grant, part);
+    boolean ahead = new LockCheck(links, owner, work).isAheadOfLocks(part);
     StagedTable staged = work.add(owner.step(), target, table, part, writer);
     if (ahead || (grant != null && staged.locks().inDoubt())) {
       afterStaging = readPoint(new long[] {target.head().id()});
       stagedStep = owner.step();
     }
     return staged;
-  }
-
-  private boolean isAheadOfLocks(Grant grant, StagedPart part) {
-    ReadPoint confirmed = work.lastWritePoint();
-    return (grant.sawNewer() || grant.scannedAt() > (confirmed == null ? 0 : confirmed.position()))
-        && (grant.scannedAt() == 0
-            || !new LockCheck(links, owner, work)
-                .areShownThrough(
-                    Math.max(grant.scannedAt(), grant.sawNewer() ? part.basePosition() : 0)));
   }
 
   /** Of what a write has taken since that step, keeps only the lock on its table. */
@@ -464,6 +455,18 @@ public final class StagedTransaction implements Transaction {
     TableHead table = point.tables().get(relationId);
     return owner.keepHere(
         relationId, table == null ? Long.MAX_VALUE : table.route().epoch(), readers);
+  }
+
+  @Override
+  public @Nullable QuickSteps quickSteps() {
+    return !over
+            && !isolated
+            && marks == null
+            && hidden == null
+            && readsAt == 0
+            && work.hasOnlyAFewRows()
+        ? new QuickSteps(links, owner, work, stamps)
+        : null;
   }
 
   @Override

@@ -228,6 +228,9 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   /** Never fails, and does nothing once the transaction is over. */
   void rollback();
 
+  /** Null unless it is small, and has done nothing but read, lock and change rows. */
+  @Nullable QuickSteps quickSteps();
+
   /** For one that is about to end. True if it then holds nothing, so that its end cannot wait. */
   boolean freeLocksIfOnlyHere();
 }

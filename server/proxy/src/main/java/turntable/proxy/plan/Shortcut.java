@@ -79,11 +79,11 @@ public enum Shortcut {
       Set.of(TABLES, CLOCK),
       Conditions.of(RESULT_CACHE_OFF, FORCED_ENGINE, REPEATABLE, READ_ONLY, EARLIER_WORK)),
 
-  /** The same for a write by key that is a transaction by itself. */
+  /** The same for a write by key. */
   WRITE_BATCH(
       Set.of(WRITER),
       Set.of(TABLES, WRITER, CLOCK),
-      Conditions.of(RESULT_CACHE_OFF, FORCED_ENGINE)),
+      Conditions.of(RESULT_CACHE_OFF, FORCED_ENGINE, EARLIER_WORK)),
 
   /**
    * A write by key does without its read point. Only its writer can tell that the assumed snapshot

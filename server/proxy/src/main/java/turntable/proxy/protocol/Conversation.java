@@ -62,7 +62,6 @@ final class Conversation {
       Triage triage,
       Tally tally,
       Batches batches) {
-    this.desk = new Desk(session, connection, named.statements(), named.portals(), batches);
     this.request = triage.new Request();
     this.named = named;
     this.tally = tally;
@@ -73,6 +72,7 @@ final class Conversation {
             session.services().catalog()::leastRoundTripNanos,
             session.services().catalog()::keepsStalling);
     this.connection = connection;
+    this.desk = new Desk(session, connection, named.statements(), named.portals(), budget, batches);
     this.statements = new Statements(session, named, connection);
     this.memory =
         new WorkMemory(
@@ -284,7 +284,7 @@ final class Conversation {
     while (idle && desk.mayLend()) {
       noteWaiting();
       desk.lend();
-      if (!desk.settleWrite(budget, this::fail)) {
+      if (!desk.settle(this::fail)) {
         break;
       }
       effect.forget();
@@ -318,6 +318,8 @@ final class Conversation {
     if (idle && holdsNothing) {
       EagerThreads.beLateFrom(null);
       connection.seat().rest();
+    } else {
+      connection.seat().stayAwake();
     }
     connection.setBetweenTransactions(idle && !inBlock);
     return idle && holdsNothing;

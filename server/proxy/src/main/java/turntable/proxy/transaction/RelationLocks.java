@@ -145,6 +145,12 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     return transaction.view().readsAreIntact();
   }
 
+  /** For a write by key that has locked its table at its writer. False if it must run again. */
+  public boolean noteWriteOf(long tableId) {
+    transaction.modesTaken().note(tableId, LockMode.ROW_EXCLUSIVE);
+    return transaction.view().readsAreIntact();
+  }
+
   private List<Long> withPartitions(Item item, CachedPlan plan, Entries entries) {
     return PartitionLocks.areOf(item)
         ? Stream.concat(
@@ -477,10 +483,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     RelationsRead reads = transaction.view().reads();
     Entries committed = cluster.mirror().current();
     Set<Long> unwanted = firstAttempt ? work.lockedOnlyHere() : Set.of();
-    List<Long> open =
-        reads.ids().stream()
-            .filter(id -> !unwanted.contains(id) && !work.holds(id, LockMode.READ))
-            .toList();
+    List<Long> open = unprotected(unwanted, work);
     if (!open.isEmpty()) {
       Reruns.repeat(
           () -> {
@@ -495,6 +498,24 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
           });
       committed = RetryBudget.waitFor(cluster.mirror()::confirmed);
     }
+    return protect(unwanted, committed, work);
+  }
+
+  /** As the first attempt of {@link #protectReads}. Null if a lock would have to be taken. */
+  @Nullable List<EntryChange> protectReadsAtOnce(Transaction work) {
+    Entries committed = cluster.mirror().current();
+    Set<Long> unwanted = work.lockedOnlyHere();
+    return unprotected(unwanted, work).isEmpty() ? protect(unwanted, committed, work) : null;
+  }
+
+  private List<Long> unprotected(Set<Long> unwanted, Transaction work) {
+    return transaction.view().reads().ids().stream()
+        .filter(id -> !unwanted.contains(id) && !work.holds(id, LockMode.READ))
+        .toList();
+  }
+
+  private List<EntryChange> protect(Set<Long> unwanted, Entries committed, Transaction work) {
+    RelationsRead reads = transaction.view().reads();
     requireIntact(reads, committed);
     reads.epochs().forEach(work::relyOnEpoch);
     return conditionsFor(unwanted, committed, work);

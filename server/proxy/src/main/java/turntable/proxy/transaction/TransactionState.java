@@ -8,8 +8,10 @@ import turntable.catalog.api.EntryChange;
 import turntable.controlapi.Applying;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
+import turntable.proxy.dispatch.QuickSteps;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.Runner;
+import turntable.proxy.dispatch.commit.Committing;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.dispatch.sequence.SequenceUse;
 import turntable.proxy.notify.Mailbox;
@@ -224,8 +226,11 @@ public final class TransactionState {
         && advisoryOwnerId() == 0;
   }
 
-  /** Whether it holds no more than readers' locks, and each statement has its own snapshot. */
-  public boolean hasOnlyRead() {
+  /**
+   * Whether it has done no more than read tables and lock or change a few rows, and each statement
+   * has its own snapshot.
+   */
+  public boolean isPlain() {
     return !failed()
         && savepoints.isEmpty()
         && sequences == null
@@ -234,11 +239,32 @@ public final class TransactionState {
         && loneRead == null
         && advisoryOwnerId() == 0
         && checks.equals(DeferredChecks.NONE)
-        && (work == null || work.isBlank())
+        && (work == null
+            || work.isBlank()
+            || (inBlock() && staged.atCommit().isEmpty() && work.quickSteps() != null))
         && !(inBlock() && modes.repeatable());
   }
 
-  /** Ends one that {@link #hasOnlyRead}, unless that could mean a wait. */
+  /** For one that {@link #isPlain}. Null unless it has locked or changed rows. */
+  public @Nullable QuickSteps writtenSteps() {
+    Transaction open = work;
+    return open == null || open.isBlank() ? null : open.quickSteps();
+  }
+
+  /** Submits one that has {@link #writtenSteps}. Null if that could mean a wait. */
+  public Committing.@Nullable Submitted submitAtOnce() {
+    QuickSteps steps = writtenSteps();
+    List<EntryChange> conditions =
+        view.reads().count() == 0 ? List.of() : locks.protectReadsAtOnce(work());
+    return steps == null || conditions == null ? null : steps.commit(conditions);
+  }
+
+  /** For one that was submitted so, and has committed. */
+  public void endCommitted() {
+    end(true);
+  }
+
+  /** Ends one that {@link #isPlain} and has only read, unless that could mean a wait. */
   public boolean endAtOnce(boolean committed) {
     if (work != null && !work.freeLocksIfOnlyHere()) {
       return false;

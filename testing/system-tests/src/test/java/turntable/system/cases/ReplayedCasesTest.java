@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -153,6 +154,12 @@ class ReplayedCasesTest {
     if (server instanceof Postgres) {
       replay.planAnewEachTime();
     }
+    replay.expectWaitsOf(
+        steps.stream()
+            .map(Step::parse)
+            .filter(step -> step.kind() == Step.Kind.START)
+            .map(Step::sql)
+            .collect(Collectors.toSet()));
     List<String> definitions =
         new ArrayList<>(replay.definitions(steps.stream().map(step -> Step.parse(step).sql())));
     if (!definitions.isEmpty()) {

@@ -26,6 +26,7 @@ import turntable.system.simulation.InVirtualTime;
 @InVirtualTime
 class BatchFailuresTest extends TappedCluster {
   private static final String ADD = "UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v";
+  private static final String ADD_TO_OTHER = "UPDATE u SET v = v + 1 WHERE id = 1";
   private static final String READ = "SELECT v FROM t WHERE id = 2";
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
   private static final Duration IN_TIME = Duration.ofSeconds(10);
@@ -228,6 +229,103 @@ class BatchFailuresTest extends TappedCluster {
     for (Client client : all) {
       client.close();
     }
+  }
+
+  /** Returns a count of the batches of writes that follow. */
+  private AtomicInteger teachTransactions() {
+    one.must("CREATE TABLE u (LIKE t INCLUDING ALL)", "INSERT INTO u VALUES (1, 0)");
+    teach(one, ADD_TO_OTHER);
+    teach(one, ADD);
+    two.must("UPDATE u SET v = 0");
+    return tap("proxy-1").count(sent -> sent instanceof WriteBatch);
+  }
+
+  private String bothValues() {
+    return two.must("SELECT t.v, u.v FROM t JOIN u USING (id)");
+  }
+
+  @Test
+  void aTransactionSeesItsOwnRowsHoweverManyBatchesHaveWritten() {
+    List<String> tables = IntStream.range(0, 10).mapToObj(i -> "like_" + i).toList();
+    String add = "UPDATE %s SET v = v + 1 WHERE id = 1";
+    String read = "SELECT v FROM %s WHERE id = 1";
+    tables.forEach(each ->
+        one.must(
+            "CREATE TABLE " + each + " (LIKE t INCLUDING ALL)",
+            "INSERT INTO " + each + " TABLE t"));
+    for (String table : tables) {
+      teach(one, add.formatted(table));
+      teach(one, read.formatted(table));
+      two.must("UPDATE " + table + " SET v = 0");
+    }
+    AtomicInteger batches = tap("proxy-1").count(WriteBatch.class::isInstance);
+    one.must("BEGIN");
+    for (int turn = 1; turn <= 4; turn++) {
+      for (String table : tables) {
+        assertThat(one.must(add.formatted(table), read.formatted(table)))
+            .isEqualTo(Integer.toString(turn));
+      }
+    }
+    assertThat(batches).hasValueGreaterThan(tables.size());
+    assertThat(two.must(read.formatted("like_0"))).isEqualTo("0");
+    one.must("COMMIT");
+    assertThat(two.must(read.formatted("like_0"))).isEqualTo("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ADD_TO_OTHER, "SELECT v FROM u WHERE id = 1", "COMMIT"})
+  void aTransactionThatHasLostALockSaysNothingMore(String next) {
+    AtomicInteger batches = teachTransactions();
+    teach(one, "SELECT v FROM u WHERE id = 1");
+    one.must("BEGIN", ADD);
+    assertThat(batches).hasValue(1);
+    two.must("ALTER TABLE t SET ENGINE b FORCE", "UPDATE t SET v = 7 WHERE id = 1");
+    assertThat(one.run(next)).isEqualTo("error 40001");
+    one.must("ROLLBACK");
+    assertThat(bothValues()).isEqualTo("7|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aTransactionCommitsOnceThroughAFlip(int afterWrites) {
+    teachTransactions();
+    one.must("BEGIN", ADD);
+    if (afterWrites == 2) {
+      one.must(ADD_TO_OTHER);
+    }
+    two.must("ALTER TABLE t SET ENGINE b");
+    if (afterWrites == 1) {
+      one.must(ADD_TO_OTHER);
+    }
+    one.must("COMMIT");
+    assertThat(bothValues()).isEqualTo("1|1");
+  }
+
+  @Test
+  void aStagedWriteWhoseAnswerIsLostRunsOnce() throws InterruptedException {
+    teachTransactions();
+    one.must("BEGIN", ADD);
+    List<Tap.Trap> traps = holdReplies(WriteBatch.Answers.class::isInstance);
+    CompletableFuture<String> running = one.start(ADD);
+    traps.get(awaitOne(traps)).lose();
+    assertThat(running).succeedsWithin(IN_TIME).isEqualTo("2");
+    one.must("COMMIT");
+    assertThat(valueOfRow()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aCommitThatReachesTheLogLateAppliesOnce(int seconds) throws InterruptedException {
+    teachTransactions();
+    one.must("BEGIN", ADD, ADD_TO_OTHER);
+    Tap.Trap submit = tap("proxy-1").holdRequest(sent -> sent.toString().contains("Part["));
+    CompletableFuture<String> commit = one.start("COMMIT");
+    submit.awaitSprung();
+    Thread.sleep(Duration.ofSeconds(seconds));
+    submit.open();
+    assertThat(commit).succeedsWithin(IN_TIME).isEqualTo("0 rows");
+    assertThat(bothValues()).isEqualTo("1|1");
+    assertThat(one.run(ADD)).isEqualTo("2");
   }
 
   /** With definitions that have been still, a batch asks for no read point. */

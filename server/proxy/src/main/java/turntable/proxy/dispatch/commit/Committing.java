@@ -4,6 +4,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Commit;
@@ -18,7 +20,9 @@ import turntable.engineapi.CatalogFull;
 import turntable.engineapi.PendingFinish;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
+import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
@@ -64,9 +68,7 @@ public final class Committing {
 
   /** Returns the commit's position, having told the writers. */
   public long commit() {
-    if (links.positions().fresh() == 0
-        || !locked.stream()
-            .allMatch(table -> table.locks().areAt(table.writerAmong(links.nodes())))) {
+    if (links.positions().fresh() == 0 || !areLocksAtWriters()) {
       refresh();
     }
     while (true) {
@@ -77,13 +79,9 @@ public final class Committing {
       boolean someAhead = tables.stream().anyMatch(StagedTable::isSealedAhead);
       List<Reply.Sealed> seals = new Sealer(links, owner, work, budget).seal(tables);
       if (seals != null) {
-        boolean contended =
-            isLarge(seals)
-                || locked.stream().anyMatch(table -> links.written().isContended(table.id()));
+        boolean contended = isContended(seals);
         PendingFinish finish = finishOf(seals, contended);
-        boolean writesAll =
-            new HashSet<>(tables).containsAll(locked)
-                && locked.stream().allMatch(StagedTable::writesAllItLocks);
+        boolean writesAll = writesAllItLocks();
         List<Notice> notices = contended && changes.isEmpty() ? noticesOf(finish) : List.of();
         Outcome outcome =
             reads == null
@@ -103,6 +101,87 @@ public final class Committing {
       }
       budget.backOff("the transaction could not be committed in time");
       refresh();
+    }
+  }
+
+  private boolean areLocksAtWriters() {
+    return locked.stream().allMatch(table -> table.locks().areAt(table.writerAmong(links.nodes())));
+  }
+
+  private boolean isContended(List<Reply.Sealed> seals) {
+    return isLarge(seals)
+        || locked.stream().anyMatch(table -> links.written().isContended(table.id()));
+  }
+
+  private boolean writesAllItLocks() {
+    return new HashSet<>(tables).containsAll(locked)
+        && locked.stream().allMatch(StagedTable::writesAllItLocks);
+  }
+
+  /**
+   * Makes the first attempt of {@link #commit} without waiting, for work that {@link
+   * StagedWork#hasOnlyAFewRows}. Null if a writer or the catalog would have to be asked first.
+   */
+  public @Nullable Submitted submitIfSealed() {
+    long position = links.positions().fresh();
+    if (position == 0
+        || tables.isEmpty()
+        || !areLocksAtWriters()
+        || !tables.stream().allMatch(StagedTable::isSealedAhead)) {
+      return null;
+    }
+    List<Reply.Sealed> seals =
+        tables.stream().map(StagedTable::takeSeal).filter(Objects::nonNull).toList();
+    return seals.size() == tables.size() ? new Submitted(seals, position) : null;
+  }
+
+  /** An attempt that is on its way. If it is rejected, the transaction may try again. */
+  public final class Submitted {
+    private final CommitId id;
+    private final PendingFinish finish;
+    private final boolean writesAll = writesAllItLocks();
+    private final CompletableFuture<Outcome> outcome;
+
+    private Submitted(List<Reply.Sealed> seals, long position) {
+      boolean contended = isContended(seals);
+      Commit commit = commitOf(seals, List.of(), position);
+      id = commit.id();
+      finish = finishOf(seals, contended);
+      outcome =
+          links
+              .catalog()
+              .commit(
+                  commit,
+                  traces(),
+                  contended ? noticesOf(finish) : List.of(),
+                  Deadline.after(TimeLimits.COMMIT));
+    }
+
+    public CompletableFuture<?> outcome() {
+      return outcome;
+    }
+
+    /** Tells the writers, if it has committed and that needs no wait. Returns whether it did. */
+    public boolean finishAtOnce() {
+      return outcome.state() == Future.State.SUCCESS
+          && outcome.resultNow() instanceof Outcome.Committed committed
+          && owner.committedAtOnce(finish.after(committed), writesAll);
+    }
+
+    /** Waits until it has committed and the writers are told, or else can never commit. */
+    public boolean settle() {
+      Outcome ended;
+      try (RetryBudget step = RetryBudget.resume()) {
+        ended = outcome.join();
+        ended = ended instanceof Outcome.Unknown ? links.outcomeOf(id, step) : ended;
+      } catch (RuntimeException failure) {
+        owner.inDoubt();
+        throw failure;
+      }
+      if (ended instanceof Outcome.Committed committed) {
+        owner.committed(finish.after(committed), writesAll);
+      }
+      return ended instanceof Outcome.Committed;
     }
   }
 
@@ -137,27 +216,9 @@ public final class Committing {
     // A seal that stores files may outlast any position that was fresh before it.
     long position = links.positions().fresh();
     position = position != 0 ? position : links.readPoint(new long[0], budget).position();
-    Commit commit =
-        new Commit(
-            new CommitId(position, links.newId()),
-            seals.stream().map(Reply.Sealed::part).toList(),
-            Stream.of(
-                    changes,
-                    work.requirements(),
-                    work.premises(),
-                    work.readConditions(),
-                    unwritten,
-                    work.announcements())
-                .flatMap(List::stream)
-                .toList());
+    Commit commit = commitOf(seals, unwritten, position);
+    List<LockTrace> traces = traces();
     NamedLocks guard = work.guard();
-    List<LockTrace> traces =
-        Stream.of(
-                locked.stream().map(StagedTable::trace),
-                Stream.ofNullable(work.ungranted()),
-                guard == null ? Stream.<LockTrace>empty() : guard.traces().stream())
-            .flatMap(each -> each)
-            .toList();
     try {
       return links.submit(
           commit.id(),
@@ -172,6 +233,31 @@ public final class Committing {
       }
       throw failure;
     }
+  }
+
+  private Commit commitOf(List<Reply.Sealed> seals, List<EntryChange> unwritten, long position) {
+    return new Commit(
+        new CommitId(position, links.newId()),
+        seals.stream().map(Reply.Sealed::part).toList(),
+        Stream.of(
+                changes,
+                work.requirements(),
+                work.premises(),
+                work.readConditions(),
+                unwritten,
+                work.announcements())
+            .flatMap(List::stream)
+            .toList());
+  }
+
+  private List<LockTrace> traces() {
+    NamedLocks guard = work.guard();
+    return Stream.of(
+            locked.stream().map(StagedTable::trace),
+            Stream.ofNullable(work.ungranted()),
+            guard == null ? Stream.<LockTrace>empty() : guard.traces().stream())
+        .flatMap(each -> each)
+        .toList();
   }
 
   private void requireWorthRetrying(Outcome.Rejected rejected) {

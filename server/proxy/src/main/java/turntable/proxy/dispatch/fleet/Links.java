@@ -93,7 +93,7 @@ public record Links(
   }
 
   /** Returns Committed, or Rejected once the id can never commit. */
-  private Outcome outcomeOf(CommitId id, RetryBudget budget) {
+  public Outcome outcomeOf(CommitId id, RetryBudget budget) {
     Deadline giveUp = budget.deadlineToResolve();
     CompletableFuture<Outcome> outcome =
         catalog.resolve(id, new Deadline(giveUp.nanoTime() + TimeLimits.STATEMENT.toNanos()));

@@ -163,6 +163,11 @@ public final class LockOwner implements LockRequest.Sender {
     }
   }
 
+  /** For a request that a batch sends. */
+  public void noteContacted(Member node) {
+    contacted.add(node);
+  }
+
   /** For when a node has said that it holds nothing for a lone write. */
   public void forget(Member node) {
     contacted.remove(node);
@@ -217,7 +222,20 @@ public final class LockOwner implements LockRequest.Sender {
     if (terms.traced()) {
       terms.log("its transaction committed at position " + finish.position());
     }
-    finish(finish, !wroteAllItLocked || (kept != null && kept.anyPassedOn()));
+    finish(finish, waitsAfterCommit(wroteAllItLocked));
+  }
+
+  /** As {@link #committed}, unless that would wait. Returns whether it has done so. */
+  public boolean committedAtOnce(EngineProtocol.Finish finish, boolean wroteAllItLocked) {
+    if (waitsAfterCommit(wroteAllItLocked)) {
+      return false;
+    }
+    finish(finish, false);
+    return true;
+  }
+
+  private boolean waitsAfterCommit(boolean wroteAllItLocked) {
+    return !wroteAllItLocked || (kept != null && kept.anyPassedOn());
   }
 
   public void inDoubt() {

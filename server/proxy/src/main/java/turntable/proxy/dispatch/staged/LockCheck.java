@@ -2,6 +2,7 @@ package turntable.proxy.dispatch.staged;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +10,10 @@ import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Grant;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
 import turntable.engineapi.Tenures;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.fleet.Links;
@@ -68,8 +71,61 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
     new Renewals(links, owner, work.watched(), Renewals.QUEUED_MARGIN_NANOS, budget).awaitAll();
   }
 
+  /** Whether no writer need be asked, if a read point comes soon and shows no change. */
+  public boolean needsOnlyReadPoint() {
+    long soon = System.nanoTime() + Renewals.MARGIN_NANOS;
+    return work.watched().stream().allMatch(table -> areLeased(table, soon));
+  }
+
+  private boolean areLeased(StagedTable table, long nanoTime) {
+    return table.locks().areAt(table.writerAmong(links.nodes()))
+        && !table.locks().mayHaveLapsed(owner, nanoTime);
+  }
+
+  public void askAboutLocks(LongSet asked) {
+    work.watched().forEach(table -> asked.add(ReadPoint.withLocks(table.id())));
+  }
+
+  /**
+   * Whether a read point that was asked so is by itself enough to confirm the tables' locks. It
+   * never waits.
+   */
+  public boolean areKeptThrough(ReadPoint point) {
+    long now = System.nanoTime();
+    for (StagedTable table : work.watched()) {
+      TableHead head = point.tables().get(table.id());
+      TableHead known = table.target().head();
+      if (head == null
+          || head.definedAt() != known.definedAt()
+          || !head.route().equals(known.route())
+          || !areLeased(table, now)) {
+        return false;
+      }
+      table.update(head, point.position());
+      table.requireTrusted();
+      if (!table.locks().keptThrough(point, head)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Whether a new part's answer tells of commits through which the earlier locks are unconfirmed.
+   */
+  public boolean isAheadOfLocks(StagedPart part) {
+    Grant grant = part.grant();
+    ReadPoint confirmed = work.lastWritePoint();
+    return grant != null
+        && work.watchesLocks()
+        && (grant.sawNewer() || grant.scannedAt() > (confirmed == null ? 0 : confirmed.position()))
+        && (grant.scannedAt() == 0
+            || !areShownThrough(
+                Math.max(grant.scannedAt(), grant.sawNewer() ? part.basePosition() : 0)));
+  }
+
   /** Whether another's commit has shown that all the locks lasted through a position. */
-  public boolean areShownThrough(long position) {
+  private boolean areShownThrough(long position) {
     Tenures shown = work.tenures();
     long now = System.nanoTime();
     return shown != null
@@ -80,8 +136,7 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
             .allMatch(table -> {
               HeldLocks locks = table.locks();
               return shown.extend(table.id(), locks.tenure(), locks.since()) >= position
-                  && locks.areAt(table.writerAmong(links.nodes()))
-                  && !locks.mayHaveLapsed(owner, now);
+                  && areLeased(table, now);
             });
   }
 

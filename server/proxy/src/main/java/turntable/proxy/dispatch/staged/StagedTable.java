@@ -215,6 +215,18 @@ public final class StagedTable {
     return grants().anyMatch(grant -> grant.table().covers(mode));
   }
 
+  boolean hasOnlyRows() {
+    for (StagedPart part : parts) {
+      Grant grant = part.grant();
+      if ((part.kind() != StagedPart.Kind.ROWS && part.kind() != StagedPart.Kind.LOCKS)
+          || grant == null
+          || (grant.table() != LockMode.ROW_EXCLUSIVE && grant.table() != LockMode.ROW_SHARE)) {
+        return false;
+      }
+    }
+    return !redefined && !beyondUse;
+  }
+
   public boolean isOnlyRead() {
     return hasLocks() && grants().allMatch(grant -> grant.table() == LockMode.READ);
   }

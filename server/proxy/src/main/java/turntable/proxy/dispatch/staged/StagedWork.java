@@ -43,6 +43,11 @@ public final class StagedWork {
     }
   }
 
+  /** Far below what is worth folding. */
+  private static final long FEW_BYTES = 8 << 10;
+
+  private static final int FEW_PARTS = 16;
+
   private final Map<Long, StagedTable> tables = new HashMap<>(4);
   private final List<EntryChange> changes = new ArrayList<>();
   private List<EntryChange> requirements = List.of();
@@ -131,6 +136,21 @@ public final class StagedWork {
 
   public boolean isEmpty() {
     return undo.isEmpty() && announcements.isEmpty();
+  }
+
+  /** Whether it has only a few small parts, under the locks that any write of rows takes. */
+  public boolean hasOnlyAFewRows() {
+    return bytes < FEW_BYTES
+        && undo.size() <= FEW_PARTS
+        && changes.isEmpty()
+        && announcements.isEmpty()
+        && premises.isEmpty()
+        && requirements.isEmpty()
+        && keeperId == 0
+        && ungranted == null
+        && reads == null
+        && guard() == null
+        && tables.values().stream().allMatch(StagedTable::hasOnlyRows);
   }
 
   public void announce(byte[] message) {

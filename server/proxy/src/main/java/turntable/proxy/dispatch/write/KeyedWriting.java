@@ -33,7 +33,7 @@ import turntable.sql.schema.Definition;
  * Sends a keyed write without waiting for its read point. It follows no flip or failure: the
  * statement then runs again, at a snapshot.
  */
-final class KeyedWriting {
+public final class KeyedWriting {
 
   private final Writing write;
   private final EarlyWrite early;
@@ -124,7 +124,10 @@ final class KeyedWriting {
       work.noteTenures(written.tenures());
     }
     Request.Target seen =
-        written.staged() == null ? target : requireNewest(target, written, meanwhile);
+        written.staged() == null ? target : asWriterSaw(target, written.staged(), meanwhile);
+    if (seen == null) {
+      throw new RerunException.NeedsReadPoint();
+    }
     Writing.Done done =
         new Writing.Done(
             attempt.collect(exchange, written),
@@ -239,20 +242,19 @@ final class KeyedWriting {
   }
 
   /**
-   * Checks that the writer of a keyed write had every commit that was made under another tenure.
-   * Returns the table as the writer saw it, from when on its locks are known to be held.
+   * The table as the writer of a keyed write saw it, from when on its locks are known to be held.
+   * Null if {@code point} shows that the writer lacked a commit that was made under another tenure.
    */
-  private Request.Target requireNewest(
-      Request.Target assumed, Reply.Written written, @Nullable ReadPoint point) {
-    StagedPart part = requireNonNull(written.staged());
+  public static Request.@Nullable Target asWriterSaw(
+      Request.Target assumed, StagedPart part, @Nullable ReadPoint point) {
     TableHead head = assumed.head();
     if (point != null
-        && (!requireNonNull(point.tables().get(write.table.id())).route().equals(head.route())
+        && (!requireNonNull(point.tables().get(head.id())).route().equals(head.route())
             || point
-                .locksOf(write.table.id())
+                .locksOf(head.id())
                 .any()
                 .otherAfter(requireNonNull(part.grant()).tenure(), part.basePosition()))) {
-      throw new RerunException.NeedsReadPoint();
+      return null;
     }
     return new Request.Target(
         new TableHead(head.id(), part.baseVersion(), head.definedAt(), head.route(), head.rows()),
