@@ -48,3 +48,26 @@ The queue did judge its length by the *median* turn, but most turns there are a 
 A refusal frees a connection only if its client gives it back before it tries again. Pieces that share a place in the queue count as one.
 
 Pieces also kept their places in the proxy's [admission](admission.md) for 50 ms each, so 300 of them behind one holder kept an unrelated read out. One that is behind 16 others to its table now gives its place up as it is sent.
+
+## Measured
+
+One proxy, one node of each engine, 256 connections and 400 payments a second, at a round trip of 1 ms. The five cores lost up to a quarter of their time to other work, and the builds ran in turn.
+The second run of the later build logged its batches. Waits are the median and the p99, in ms. No answer was wrong.
+
+| | Before, two runs | After, three runs |
+| --- | --- | --- |
+| Still | 30/246; 33/193 | 18/122; 24/189; 18/119 |
+| Through a flip each second | 1,051/3,572; 60/1,164 | 138/2,142; 34/509; 91/998 |
+| Served through flips | 330; 407 | 408; 407; 391 |
+
+**These runs differ too much to show the gain,** and the changes were not timed apart. The logged run had two to three runs for each commit while the tables were apart, but it also had no backlog. Two runs with a backlog, of a build with all but the hurried commits, had four to nine, and served only 294 of 500 and 251 of 300 a second. The second of those had a round trip of 4 ms.
+
+With still tables and 512 connections, the later build served 704 of 700 a second, 833 of 1,400 and 915 of 2,400, with no refusal.
+With 2,000 connections and 3,000 offered, 2,956 attempts were refused and 1,217 payments never served. That was before the queue had a limit, which pieces hardly reach anyway.
+
+## What stands in the way
+
+- **The payment that goes statement by statement** still holds the fee row for about 13 trips, by count, and its floor is about 8. At 1 ms, 25 of them a second take over a third of the row before any computing, and 100 are more than it has.
+  So 10,000 a second cannot be had this way, and a p99 of 50 ms at 2,500 is unlikely. An insert of several rows with serials could save two trips as a keyed write. Running a statement of an open transaction as steps of a piece would save three more.
+- **With a partner the lane walks each piece two or three times.** In a profile of the leader, computing steps was a fifth of the lane's time, walking them again nearly half, and encoding a seventh. A run whose inputs have not changed could be kept whole.
+- **The lane is still one thread.** Lanes side by side would guess the same serial values, and a run on the piece's own thread is lost for every step that draws. Neither was built.
