@@ -93,6 +93,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Stored functions](decisions/routines.md)
 - [Choosing a statement's route once](decisions/routes.md)
 - [A piece that is rolled back, or lacks a parent](decisions/undone-pieces.md)
+- [Isolation, savepoints, earlier reads, scans and advisory locks in a piece](decisions/wider-pieces.md)
 - [Letting batches over two writers overlap](decisions/guest-links.md)
 - [Crowded lanes](decisions/crowded-lanes.md)
 - [Leasing a sequence to its table's writer](decisions/leased-sequences.md)

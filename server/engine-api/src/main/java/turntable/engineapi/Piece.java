@@ -17,15 +17,22 @@ import turntable.sql.type.SqlType;
  * @param tables all that it writes, reads or finds parents in, by rising id
  * @param partner the writer of those that have another than the node that it is sent to
  * @param undone whether it ends in ROLLBACK
+ * @param isolated whether all that it reads must still be so at its place in the log
+ * @param holdsLocks whether its transaction has other locks, of which its writer knows nothing
  */
 public record Piece(
     List<EntryChange> premises,
     List<Table> tables,
     List<Step> steps,
     @Nullable Address partner,
-    boolean undone) {
+    boolean undone,
+    boolean isolated,
+    boolean holdsLocks) {
   /** The cluster version from which engines know of pieces that are undone, and of orphans. */
   public static final int UNDONE_SINCE = 7;
+
+  /** Likewise for those that are isolated or hold locks, and for steps' guards and locks. */
+  public static final int GUARDS_SINCE = 7;
 
   /** Gives a proxy the answers of its pieces before they commit, as the writer may then die. */
   public static final Method<Foretold, Method.Nothing> FORETELL =
@@ -50,6 +57,8 @@ public record Piece(
    * @param lastValues by parameter, the sequence whose last value in this piece it stands for, or
    *     {@link #ANY_SEQUENCE}
    * @param flow null unless it is a statement of a stored function
+   * @param guarded whether a savepoint may take its errors. The piece then gives up.
+   * @param lock taken before it runs
    */
   public record Step(
       Call call,
@@ -58,11 +67,13 @@ public record Piece(
       boolean last,
       boolean atPartner,
       Map<Integer, Long> lastValues,
-      @Nullable Flow flow) {
+      @Nullable Flow flow,
+      boolean guarded,
+      @Nullable KeyLock lock) {
     public static final long ANY_SEQUENCE = 0;
 
     public Step with(Call other) {
-      return new Step(other, checks, passing, last, atPartner, lastValues, flow);
+      return new Step(other, checks, passing, last, atPartner, lastValues, flow, guarded, lock);
     }
 
     /** Whether the client is told its result. */
@@ -80,6 +91,9 @@ public record Piece(
    */
   public record KeyCheck(
       KeyWatch watch, long parentId, int constraint, boolean deferred, long keyId) {}
+
+  /** As in {@link Request.LockTable}. */
+  public record KeyLock(long tableId, List<Long> key, LockMode mode) {}
 
   /** A child's key that has no parent. The proxy words the error. */
   public record Orphan(long keyId, byte[] values) {}
@@ -101,7 +115,7 @@ public record Piece(
   public record Foretold(Map<Long, Reply.Ran> answers) {}
 
   public Piece with(List<Step> others) {
-    return new Piece(premises, tables, others, partner, undone);
+    return new Piece(premises, tables, others, partner, undone, isolated, holdsLocks);
   }
 
   public Table table(long id) {

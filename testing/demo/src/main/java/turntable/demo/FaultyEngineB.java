@@ -120,12 +120,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
   }
 
   private Piece edit(Piece piece) {
-    return new Piece(
-        piece.premises(),
-        piece.tables(),
-        piece.steps().stream().map(this::edit).toList(),
-        piece.partner(),
-        piece.undone());
+    return piece.with(piece.steps().stream().map(this::edit).toList());
   }
 
   private Piece.Step edit(Piece.Step step) {

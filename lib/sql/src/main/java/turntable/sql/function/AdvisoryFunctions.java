@@ -2,6 +2,7 @@ package turntable.sql.function;
 
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The functions of advisory locks. A proxy gives their meaning, as the service {@link Locks}. */
 public final class AdvisoryFunctions {
@@ -59,10 +60,29 @@ public final class AdvisoryFunctions {
         });
   }
 
+  /** Whether the function waits for a lock, which then lasts until the transaction ends. */
+  public static boolean waitsForTransaction(String name) {
+    return name.startsWith("pg_advisory_xact_lock");
+  }
+
+  /** What a call would lock. Null if an argument is. */
+  public static @Nullable Lock lockOf(String name, @Nullable Object[] arguments) {
+    boolean shared = name.endsWith("_shared");
+    if (!(arguments[0] instanceof Long first
+        && arguments[arguments.length - 1] instanceof Long last)) {
+      return null;
+    }
+    return arguments.length == 1
+        ? new Lock(false, first, shared)
+        : pair(first, last.intValue(), shared);
+  }
+
   private static Lock lock(Arguments a, boolean shared) {
-    return a.count() == 1
-        ? new Lock(false, a.int8(0), shared)
-        : new Lock(true, (a.int8(0) << Integer.SIZE) | Integer.toUnsignedLong(a.int4(1)), shared);
+    return a.count() == 1 ? new Lock(false, a.int8(0), shared) : pair(a.int8(0), a.int4(1), shared);
+  }
+
+  private static Lock pair(long high, int low, boolean shared) {
+    return new Lock(true, (high << Integer.SIZE) | Integer.toUnsignedLong(low), shared);
   }
 
   private static void add(Registry r, String signature, BiFunction<Locks, Arguments, Object> body) {

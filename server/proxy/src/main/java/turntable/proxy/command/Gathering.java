@@ -19,11 +19,18 @@ import turntable.sql.type.SqlType;
 
 /** Collects the statements that have arrived, up to the end of their transaction. */
 public final class Gathering {
+  /** Each query or write may stand between a SAVEPOINT and a RELEASE. */
+  public static final int MAX_COMMANDS = 3 * OnePiece.MAX_STATEMENTS;
+
   private final Session session;
   private final Planning planning;
   private final Statements statements;
   private final List<Sent> sent = new ArrayList<>();
   private final List<Prepared> prepared = new ArrayList<>();
+
+  /** Those that are open after the statements so far, the newest last. */
+  private final List<String> savepoints;
+
   private boolean complete;
   private boolean undone;
   private boolean oneString;
@@ -32,6 +39,7 @@ public final class Gathering {
     this.planning = planning;
     this.session = session;
     this.statements = statements;
+    this.savepoints = new ArrayList<>(session.transaction().savepoints().names());
   }
 
   /** False if a statement with this text cannot come next. The first starts the transaction. */
@@ -64,11 +72,30 @@ public final class Gathering {
   /** False if it can be no part of a piece. */
   public boolean add(Prepared statement, Call call) {
     if (statement instanceof Planned planned) {
-      sent.add(new Sent(planned, call, !oneString));
+      sent.add(new Sent(planned, call, !oneString, !savepoints.isEmpty()));
       return sent.size() <= OnePiece.MAX_STATEMENTS;
     }
-    complete = statement instanceof Prepared.Utility utility && endsWith(utility.tree());
-    return complete;
+    return statement instanceof Prepared.Utility utility && add(utility.tree());
+  }
+
+  /** Only a command that cannot fail in its turn. All but a plain end do outside a block. */
+  private boolean add(Statement command) {
+    boolean inBlock = session.transaction().inBlock();
+    undone = command instanceof Statement.Rollback;
+    complete =
+        switch (command) {
+          case Statement.Commit(boolean chain) -> !chain || inBlock;
+          case Statement.Rollback(boolean chain) -> !chain || inBlock;
+          default -> false;
+        };
+    return switch (command) {
+      case Statement.Savepoint(String name) -> inBlock && savepoints.add(name);
+      case Statement.ReleaseSavepoint(String name) when savepoints.contains(name) -> {
+        savepoints.subList(savepoints.lastIndexOf(name), savepoints.size()).clear();
+        yield true;
+      }
+      default -> complete;
+    };
   }
 
   /** The same for a statement of a simple query. */
@@ -83,32 +110,36 @@ public final class Gathering {
   /** For what is left of a string of several statements. */
   void runString(List<Sourced<Statement>> rest) {
     oneString = true;
-    List<Sourced<Statement>> own =
-        rest.stream()
-            .limit(OnePiece.MAX_STATEMENTS)
-            .takeWhile(each -> each.tree() instanceof Statement.Plannable)
-            .toList();
-    complete =
-        own.size() == rest.size()
-            ? !session.transaction().inBlock()
-            : endsWith(rest.get(own.size()).tree());
+    // Most strings are no piece, which their trees show before anything is bound.
+    int end = 0;
+    while (end < Math.min(rest.size(), MAX_COMMANDS) && goesOn(rest.get(end).tree())) {
+      end++;
+    }
+    if (end == rest.size() ? session.transaction().inBlock() : !ends(rest.get(end).tree())) {
+      return;
+    }
     try {
-      complete = complete && own.stream().allMatch(each -> add(each.text()));
+      for (Sourced<Statement> each : rest.subList(0, Math.min(end + 1, rest.size()))) {
+        if (!(each.tree() instanceof Statement.Plannable ? add(each.text()) : add(each.tree()))) {
+          return;
+        }
+      }
     } catch (SqlException _) {
       // The statement fails again in its turn.
       return;
     }
+    endRequest();
     runIfComplete();
   }
 
-  /** AND CHAIN fails outside a block. */
-  private boolean endsWith(Statement tree) {
-    undone = tree instanceof Statement.Rollback;
-    return switch (tree) {
-      case Statement.Commit(boolean chain) -> !chain || session.transaction().inBlock();
-      case Statement.Rollback(boolean chain) -> !chain || session.transaction().inBlock();
-      default -> false;
-    };
+  static boolean goesOn(@Nullable Statement tree) {
+    return tree instanceof Statement.Plannable
+        || tree instanceof Statement.Savepoint
+        || tree instanceof Statement.ReleaseSavepoint;
+  }
+
+  static boolean ends(@Nullable Statement tree) {
+    return tree instanceof Statement.Commit || tree instanceof Statement.Rollback;
   }
 
   /** For a Sync or the end of a string, which commits unless a block is open. */

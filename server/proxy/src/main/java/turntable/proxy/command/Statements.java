@@ -123,8 +123,7 @@ public final class Statements {
   }
 
   /**
-   * Takes no lock and no read point. Null unless the text is one query or write, COMMIT or
-   * ROLLBACK.
+   * Takes no lock and no read point. Null unless the text is one statement that a piece may have.
    */
   @Nullable Prepared prepareAhead(String text, List<SqlType> declared) {
     Planned planned = planning.find(text, declared);
@@ -132,7 +131,7 @@ public final class Statements {
       List<Sourced<Statement>> script = parse(text);
       Statement tree = script.size() == 1 ? script.getFirst().tree() : null;
       if (!(tree instanceof Statement.Plannable plannable)) {
-        return (tree instanceof Statement.Commit || tree instanceof Statement.Rollback)
+        return tree != null && (Gathering.goesOn(tree) || Gathering.ends(tree))
             ? new Prepared.Utility(text, tree, declared)
             : null;
       }
@@ -332,6 +331,9 @@ public final class Statements {
    * client that has been told 08007 ends the block with a ROLLBACK of its own, which succeeds.
    */
   private Answer control(Statement.TransactionControl command) {
+    if (piece.hasRun() && !Gathering.ends(command)) {
+      return Answer.done(command instanceof Statement.Savepoint ? "SAVEPOINT" : "RELEASE");
+    }
     boolean mayMislead =
         !(command instanceof Statement.Rollback)
             && transaction.failed()

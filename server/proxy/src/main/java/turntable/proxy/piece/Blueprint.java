@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ import turntable.proxy.plan.Conditions;
 import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.EarlyPremises;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.routine.AdvisoryStep;
 import turntable.proxy.routine.BareCall;
 import turntable.proxy.routine.CallSteps;
 import turntable.proxy.routine.RoutineRunner;
@@ -71,11 +74,21 @@ final class Blueprint {
   private final List<Step> steps = new ArrayList<>();
   private final SortedSet<Long> tableIds = new TreeSet<>();
 
+  private final List<Sent> statements;
+
+  /** The advisory locks, by the steps that take them. */
+  private final Map<Integer, Piece.KeyLock> locks = new HashMap<>(0);
+
   /** The calls of stored functions and the writes with triggers, by their first steps. */
   private final NavigableMap<Integer, CallSteps> calls = new TreeMap<>();
 
   private Blueprint(
-      Conditions conditions, Session session, EngineCalls engines, RoutineRunner routines) {
+      List<Sent> statements,
+      Conditions conditions,
+      Session session,
+      EngineCalls engines,
+      RoutineRunner routines) {
+    this.statements = statements;
     this.conditions = conditions;
     this.routines = routines;
     this.session = session;
@@ -91,7 +104,7 @@ final class Blueprint {
       Planning planning,
       EngineCalls engines,
       RoutineRunner routines) {
-    Blueprint blueprint = new Blueprint(conditions, session, engines, routines);
+    Blueprint blueprint = new Blueprint(statements, conditions, session, engines, routines);
     try {
       for (Sent sent : statements) {
         if (sent.apart()) {
@@ -99,8 +112,11 @@ final class Blueprint {
         }
         planning.fit(sent.statement(), sent.call().parameters());
         CachedPlan plan = planning.current(sent.statement());
-        if (!blueprint.add(
-            plan, sent.statement().arguments(sent.call().parameters()), sent.call())) {
+        List<@Nullable Object> own = sent.statement().arguments(sent.call().parameters());
+        Piece.KeyLock lock = AdvisoryStep.lockOf(plan, own, blueprint.entries, session);
+        if (!(lock != null
+            ? blueprint.addLock(plan, lock, AdvisoryStep.answer(planning), sent.call())
+            : blueprint.add(plan, own, sent.call()))) {
           return null;
         }
       }
@@ -165,6 +181,23 @@ final class Blueprint {
     return steps;
   }
 
+  boolean isGuarded(Step step) {
+    return statements.get(step.statement()).guarded();
+  }
+
+  Piece.@Nullable KeyLock lockAt(int step) {
+    return locks.get(step);
+  }
+
+  /** All applications share the table of advisory locks, which must not draw theirs together. */
+  long[] companionIds() {
+    return locks.isEmpty()
+        ? tableIds()
+        : Arrays.stream(tableIds())
+            .filter(id -> locks.values().stream().noneMatch(lock -> lock.tableId() == id))
+            .toArray();
+  }
+
   /** In rising order. New rows are seldom waited for, so they count only if there are no others. */
   long[] contendedIds() {
     long[] ids =
@@ -224,6 +257,9 @@ final class Blueprint {
     calls.put(first, body);
     for (CallSteps.Step part : parts) {
       List<Boolean> binary = part.flow().use() == Flow.Use.ANSWER ? call.binary() : List.of();
+      if (part.lock() != null) {
+        lockAtNextStep(part.lock());
+      }
       if (part.repeats() >= 0) {
         addStage(steps.get(first + part.repeats()), part.flow(), binary);
       } else if (!isOnTables(part.plan())
@@ -250,6 +286,17 @@ final class Blueprint {
             true,
             Map.of(),
             flow));
+  }
+
+  private void lockAtNextStep(Piece.KeyLock lock) {
+    locks.put(steps.size(), lock);
+    tableIds.add(lock.tableId());
+  }
+
+  private boolean addLock(CachedPlan plan, Piece.KeyLock lock, CachedPlan answer, Call call) {
+    plans.add(plan);
+    lockAtNextStep(lock);
+    return isOnTables(plan) && addStep(answer, List.of(), call.binary(), null, true, null, 0);
   }
 
   private boolean add(CachedPlan plan, List<@Nullable Object> own, Call call) {

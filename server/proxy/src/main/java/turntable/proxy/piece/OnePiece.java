@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
@@ -50,6 +51,9 @@ public final class OnePiece {
   /** What each statement that has run is yet to be told. The last may throw, or be the commit's. */
   private final Deque<Supplier<Answer>> owed = new ArrayDeque<>(0);
 
+  /** How many messages had come when the transaction was last tried. */
+  private long triedUpTo;
+
   // Numbers of transactions.
   private long triedIn = -1;
   private long ranIn = -1;
@@ -65,11 +69,17 @@ public final class OnePiece {
     this.courier = session.services().dispatcher().courier();
   }
 
-  /** Whether it is worth looking for the rest of the transaction, as it has done nothing so far. */
+  /** Whether it is worth looking for the rest of the transaction, as it has at most read so far. */
   public boolean mayStart() {
-    return triedIn != transaction.number()
-        && transaction.isBlank()
+    return (triedIn != transaction.number() || session.client().taken() > triedUpTo)
+        && ranIn != transaction.number()
+        && transaction.mayGoOnAsPiece()
         && session.temporary().name() == null;
+  }
+
+  private void noteTried() {
+    triedIn = transaction.number();
+    triedUpTo = session.client().received();
   }
 
   /** Whether the present transaction has run as a piece, so that it only remains to answer. */
@@ -96,9 +106,9 @@ public final class OnePiece {
         && call.place().isAlone()
         && mayStart()
         && isSeveral(statement)) {
-      run(List.of(new Sent(statement, call, false)), false);
+      run(List.of(new Sent(statement, call, false, false)), false);
     }
-    triedIn = transaction.number();
+    noteTried();
     return hasRun() ? owed.remove().get() : null;
   }
 
@@ -109,10 +119,13 @@ public final class OnePiece {
     }
   }
 
-  /** Any other lone write is committed by its writer as it is. */
+  /** Any other lone write is committed by its writer as it is, unless it has a snapshot. */
   private boolean isSeveral(Planned statement) {
     CachedPlan plan = planning.current(statement);
-    if (!plan.steps().isEmpty() || statement.isQuery() || plan.firesTriggers()) {
+    if (!plan.steps().isEmpty()
+        || statement.isQuery()
+        || plan.firesTriggers()
+        || transaction.modes().repeatable()) {
       return true;
     }
     List<KeySides.Side> sides = KeySides.of(plan, transaction.entries(), transaction);
@@ -124,9 +137,15 @@ public final class OnePiece {
    * it does nothing.
    */
   public void run(List<Sent> statements, boolean undone) {
-    triedIn = transaction.number();
+    noteTried();
     Conditions conditions = session.host().state().conditions();
-    if (Shortcut.WRITE_IN_PIECE.allows(conditions) && (!undone || courier.carriesUndone())) {
+    boolean plain =
+        transaction.isBlank()
+            && !transaction.modes().repeatable()
+            && statements.stream().noneMatch(Sent::guarded);
+    if (Shortcut.WRITE_IN_PIECE.allows(conditions)
+        && (!undone || courier.carriesUndone())
+        && (plain || courier.carriesGuards())) {
       try {
         session.whileRunning(() -> deliver(statements, undone, conditions));
       } catch (SqlException failure) {
@@ -147,7 +166,11 @@ public final class OnePiece {
           Blueprint.of(statements, conditions, session, planning, engines, routines);
       Delivery delivery =
           blueprint != null && courier.isWorthTrying(blueprint.shape())
-              ? courier.to(blueprint.tableIds(), blueprint.contendedIds(), attempt > 0)
+              ? courier.to(
+                  blueprint.tableIds(),
+                  blueprint.contendedIds(),
+                  blueprint.companionIds(),
+                  attempt > 0)
               : null;
       if (blueprint == null || delivery == null) {
         return;
@@ -162,13 +185,16 @@ public final class OnePiece {
         continue;
       }
       Premises premises = blueprint.premises();
-      if (premises == null) {
+      List<EntryChange> readersLocks = transaction.locks().conditionsOfReads();
+      if (premises == null || readersLocks == null) {
         return;
       }
+      Delivery.Manner manner =
+          new Delivery.Manner(undone, transaction.modes().repeatable(), readersLocks);
       if (attempt > 0 && longWait.passed()) {
         delivery.noteLostTurn();
       }
-      Sending sending = new Sending(blueprint, premises, delivery, engines, undone, resend);
+      Sending sending = new Sending(blueprint, premises, delivery, engines, manner, resend);
       switch (courier
           .underWay()
           .during(blueprint.contendedIds(), session::noteQueueing, sending::make)) {
@@ -221,5 +247,6 @@ public final class OnePiece {
       });
     }
     statements.forEach(sent -> sent.statement().releasePlan());
+    transaction.endWorkAfterPiece();
   }
 }

@@ -32,7 +32,7 @@ final class Sending implements Runner {
   private final Premises premises;
   private final Delivery delivery;
   private final EngineCalls engines;
-  private final boolean undone;
+  private final Delivery.Manner manner;
   private final boolean resend;
   private final ReadPoint point;
   private final List<Piece.Step> admitted = new ArrayList<>();
@@ -47,13 +47,13 @@ final class Sending implements Runner {
       Premises premises,
       Delivery delivery,
       EngineCalls engines,
-      boolean undone,
+      Delivery.Manner manner,
       boolean resend) {
     this.blueprint = blueprint;
     this.premises = premises;
     this.delivery = delivery;
     this.engines = engines;
-    this.undone = undone;
+    this.manner = manner;
     this.resend = resend;
     this.point = delivery.assumed(premises.definitionsAt());
   }
@@ -73,7 +73,7 @@ final class Sending implements Runner {
         receipt =
             delivery.send(
                 admitted,
-                undone,
+                manner,
                 premises,
                 blueprint.entries(),
                 steps.getFirst().invocation().cancellation());
@@ -109,7 +109,9 @@ final class Sending implements Runner {
             step.last(),
             delivery.isAtPartner(step.plan().statement()),
             step.lastValues(),
-            step.flow()));
+            step.flow(),
+            blueprint.isGuarded(step),
+            blueprint.lockAt(admitted.size())));
     goOn();
   }
 

@@ -105,14 +105,14 @@ public enum Shortcut {
   /** A writer runs it with the rest of a transaction that has arrived whole. */
   WRITE_IN_PIECE(
       Set.of(WRITER),
-      Set.of(TABLES, WRITER, HELD_ROWS, SEARCH, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
-      Conditions.of(TRACED, PROFILED, RESULT_CACHE_OFF, FORCED_ENGINE)),
+      Set.of(TABLES, WRITER, HELD_ROWS, SEARCH, SAVED_ROWS, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
+      Conditions.of(TRACED, PROFILED, RESULT_CACHE_OFF, FORCED_ENGINE, REPEATABLE, EARLIER_WORK)),
 
   /** The same for a read, which then runs on the writer's engine. */
   READ_IN_PIECE(
       Set.of(),
       Set.of(TABLES, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
-      Conditions.of(TRACED, PROFILED, RESULT_CACHE_OFF));
+      Conditions.of(TRACED, PROFILED, RESULT_CACHE_OFF, REPEATABLE, EARLIER_WORK));
 
   @SuppressWarnings("ImmutableEnumChecker") // It cannot be changed.
   private final Set<Need> required;

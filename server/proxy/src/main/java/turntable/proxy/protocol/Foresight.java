@@ -10,7 +10,6 @@ import turntable.proxy.command.Gathering;
 import turntable.proxy.command.NamedStatements;
 import turntable.proxy.command.Statements;
 import turntable.proxy.execution.Call;
-import turntable.proxy.piece.OnePiece;
 import turntable.proxy.planning.BindMessage;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
@@ -28,7 +27,7 @@ import turntable.sql.type.SqlType;
  */
 final class Foresight {
   /** Parse, Describe, Bind, Describe, Execute and Sync, for each statement and for the commit. */
-  private static final int MAX_MESSAGES = 6 * (OnePiece.MAX_STATEMENTS + 1);
+  private static final int MAX_MESSAGES = 6 * (Gathering.MAX_COMMANDS + 1);
 
   private final Session session;
   private final NamedStatements named;

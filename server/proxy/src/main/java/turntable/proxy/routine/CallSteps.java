@@ -8,6 +8,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Flow;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Stage;
 import turntable.engineapi.Values;
 import turntable.metadata.Entries;
@@ -36,7 +37,12 @@ public final class CallSteps {
    * @param repeats the index of an earlier stage of the same write, or -1
    */
   public record Step(
-      CachedPlan plan, List<@Nullable Object> arguments, Flow flow, int depth, int repeats) {}
+      CachedPlan plan,
+      List<@Nullable Object> arguments,
+      Flow flow,
+      int depth,
+      int repeats,
+      Piece.@Nullable KeyLock lock) {}
 
   /**
    * Where a statement stands.
@@ -70,6 +76,9 @@ public final class CallSteps {
   private final List<Supplier<SqlException>> errors = new ArrayList<>(0);
   private final List<CachedPlan> consulted = new ArrayList<>(0);
   private final List<Long> functionIds = new ArrayList<>(0);
+
+  /** The advisory locks, by the steps that take them. */
+  private final Map<Integer, Piece.KeyLock> locks = new HashMap<>(0);
 
   /** The ways that lead to whatever is added next. */
   private List<IntConsumer> open = new ArrayList<>(List.of(_ -> {}));
@@ -140,6 +149,18 @@ public final class CallSteps {
       open.add(target -> leads[0] = target);
     }
     return List.of(target -> leads[1] = target);
+  }
+
+  void lockAtLastStep(Piece.KeyLock lock) {
+    locks.put(nodes.size() - 1, lock);
+  }
+
+  /** Whether a step so far puts its result there. */
+  boolean assigns(Variable variable) {
+    int number = numberOf(variable);
+    return nodes.stream()
+        .flatMap(node -> node.work().into().stream())
+        .anyMatch(into -> into.variable() == number);
   }
 
   static boolean usesSequences(CachedPlan plan) {
@@ -241,7 +262,8 @@ public final class CallSteps {
                   work.records(),
                   node.stage()),
               work.site().triggers().size(),
-              node.repeats()));
+              node.repeats(),
+              locks.get(index)));
     }
     return steps;
   }

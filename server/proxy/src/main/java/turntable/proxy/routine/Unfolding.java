@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Flow;
+import turntable.engineapi.Piece;
 import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.RoutineCode;
@@ -128,7 +129,7 @@ abstract sealed class Unfolding permits UnfoldedCall, UnfoldedTrigger {
       case Procedural.Return _, Procedural.ReturnNext _, Procedural.ReturnQuery _ ->
           returns(statement);
       case Procedural.Run run -> run(run);
-      case Procedural.Perform(var sql) -> add(sql, List.of(), Flow.Use.STATEMENT);
+      case Procedural.Perform(var sql) -> perform(sql);
       case Procedural.GetDiagnostics get -> get.items().forEach(this::diagnostic);
       case Procedural.Raise raise -> raise(raise);
       case Procedural.Assert assertion ->
@@ -137,6 +138,30 @@ abstract sealed class Unfolding permits UnfoldedCall, UnfoldedTrigger {
                   null, List.of(new Procedural.Branch(asserted(assertion), List.of())), null));
       default -> steps.giveUp();
     }
+  }
+
+  private void perform(Procedural.Sql query) {
+    Piece.KeyLock lock = advisoryLockOf(meanings.of(query));
+    if (lock == null) {
+      var _ = add(query, List.of(), Flow.Use.STATEMENT);
+    } else {
+      var _ = add(AdvisoryStep.answer(routines.planning), List.of(), List.of(), Flow.Use.STATEMENT);
+      steps.lockAtLastStep(lock);
+    }
+  }
+
+  /** Null unless its key is known now. A trigger's rows and FOUND never are. */
+  private Piece.@Nullable KeyLock advisoryLockOf(Meaning query) {
+    CachedPlan plan = query.plan();
+    if (plan == null || !plan.needsProxy() || !site.triggers().isEmpty()) {
+      return null;
+    }
+    List<Variable> inputs = inputsOf(query);
+    if (inputs.contains(found) || inputs.stream().anyMatch(steps::assigns)) {
+      return null;
+    }
+    steps.noteConsulted(plan);
+    return AdvisoryStep.lockOf(plan, CallSteps.valuesOf(inputs), steps.entries(), routines.session);
   }
 
   private void run(Procedural.Run run) {

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import turntable.engineapi.LockMode;
 import turntable.net.Address;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.staged.NamedLocks;
@@ -131,7 +130,7 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
           locks.lock(
               AdvisoryTable.obtain(cluster),
               AdvisoryTable.key(lock, session.databaseId()),
-              lock.shared() ? LockMode.FOR_SHARE : LockMode.FOR_UPDATE,
+              AdvisoryTable.mode(lock),
               !patient,
               transaction.ownerId(),
               session.cancellation());

@@ -1,9 +1,12 @@
 package turntable.proxy.transaction;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.Piece;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.ClusterSettings;
@@ -46,6 +49,17 @@ public final class AdvisoryTable {
   /** Each database has locks of its own. */
   static List<Long> key(AdvisoryFunctions.Lock lock, long database) {
     return List.of(4 * database + (lock.pair() ? 2L : 1L), lock.key());
+  }
+
+  static LockMode mode(AdvisoryFunctions.Lock lock) {
+    return lock.shared() ? LockMode.FOR_SHARE : LockMode.FOR_UPDATE;
+  }
+
+  /** Null unless the table exists. */
+  public static Piece.@Nullable KeyLock inPiece(
+      AdvisoryFunctions.Lock lock, long database, Entries entries) {
+    Item table = entries.relation(SCHEMA, NAME);
+    return table == null ? null : new Piece.KeyLock(table.id(), key(lock, database), mode(lock));
   }
 
   static Relation obtain(ClusterAccess cluster) {

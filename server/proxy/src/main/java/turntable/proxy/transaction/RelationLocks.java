@@ -521,6 +521,24 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     return conditionsFor(unwanted, committed, work);
   }
 
+  /**
+   * As {@link #protectReads}, for a commit that a writer sends. Null unless conditions are enough,
+   * since no one has wanted any of the locks.
+   */
+  public @Nullable List<EntryChange> conditionsOfReads() {
+    RelationsRead reads = transaction.view().reads();
+    Transaction work = transaction.workIfBegun();
+    if (work == null || reads.count() == 0) {
+      return List.of();
+    }
+    Entries committed = cluster.mirror().current();
+    return work.lockedOnlyHere().containsAll(reads.ids())
+            && reads.ids().stream().noneMatch(committed::isMarked)
+            && reads.areIntact(committed)
+        ? conditionsFor(reads.ids(), committed, work)
+        : null;
+  }
+
   private static void requireIntact(RelationsRead reads, Entries committed) {
     if (!reads.areIntact(committed)) {
       throw Conflicts.readOvertaken();

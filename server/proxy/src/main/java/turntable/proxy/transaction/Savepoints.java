@@ -57,6 +57,11 @@ public final class Savepoints {
     return savepoints.isEmpty();
   }
 
+  /** The newest last. */
+  public List<String> names() {
+    return savepoints.stream().map(Savepoint::name).toList();
+  }
+
   void clear() {
     savepoints.clear();
   }

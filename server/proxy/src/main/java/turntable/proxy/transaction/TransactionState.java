@@ -231,18 +231,33 @@ public final class TransactionState {
    * has its own snapshot.
    */
   public boolean isPlain() {
-    return !failed()
+    return hasNothingBesideWork()
         && savepoints.isEmpty()
-        && sequences == null
-        && staged.isEmpty()
-        && outbox.isEmpty()
-        && loneRead == null
-        && advisoryOwnerId() == 0
         && checks.equals(DeferredChecks.NONE)
         && (work == null
             || work.isBlank()
             || (inBlock() && staged.atCommit().isEmpty() && work.quickSteps() != null))
         && !(inBlock() && modes.repeatable());
+  }
+
+  /** Whether its later statements rest on nothing of the earlier ones but their readers' locks. */
+  public boolean mayGoOnAsPiece() {
+    return hasNothingBesideWork() && (work == null || work.isBlank()) && !view.hasSnapshot();
+  }
+
+  private boolean hasNothingBesideWork() {
+    return !failed()
+        && sequences == null
+        && staged.isEmpty()
+        && outbox.isEmpty()
+        && loneRead == null
+        && advisoryOwnerId() == 0;
+  }
+
+  /** For when a piece has done all the rest. No savepoint could undo a part of that. */
+  public void endWorkAfterPiece() {
+    savepoints.clear();
+    discardWork();
   }
 
   /** For one that {@link #isPlain}. Null unless it has locked or changed rows. */

@@ -188,6 +188,31 @@ class PieceAnswersTest {
           .lines()
           .toList();
 
+  private static final List<String> GUARDS_AND_SCANS =
+      """
+      SAVEPOINT s
+      SAVEPOINT s; UPDATE accounts SET cents = cents - :N WHERE id = :A; RELEASE s
+      SELECT pg_advisory_xact_lock(:A)
+      SELECT pg_advisory_xact_lock_shared(:A, hashtext(':K'))
+      SELECT id FROM accounts WHERE cents > 90 + :N ORDER BY id
+      SELECT sum(cents), count(*) FROM totals
+      SELECT count(*) FROM accounts a JOIN totals t ON t.cents < a.cents
+      UPDATE accounts SET cents = cents + 1 WHERE cents % 7 = :A
+      DELETE FROM history WHERE account = :A
+      INSERT INTO history SELECT :B, max(cents) FROM history
+      UPDATE accounts SET cents = (SELECT min(cents) + :N FROM accounts) WHERE id = :A RETURNING (SELECT sum(cents) FROM accounts)
+      """
+          .lines()
+          .toList();
+
+  @Test
+  void soDoSavepointsLocksAndScansUnderSerializable(@TempDir Path root) throws SQLException {
+    List<String> forms =
+        Stream.of(STATEMENTS, GUARDS_AND_SCANS, GUARDS_AND_SCANS).flatMap(List::stream).toList();
+    String serializable = "SET default_transaction_isolation = serializable;";
+    play(root, serializable + SCHEMA, forms, 4, TRANSACTIONS / 2, TRANSACTIONS / 2);
+  }
+
   @Test
   void bothPathsAnswerAsPostgresDoes(@TempDir Path root) throws SQLException {
     play(root, SCHEMA, STATEMENTS, 5, TRANSACTIONS, TRANSACTIONS);
@@ -257,7 +282,10 @@ class PieceAnswersTest {
       String body = String.join("; ", statements);
       boolean bare = random.nextBoolean();
       for (String end : round % 6 == 5 ? List.of("ROLLBACK", "COMMIT") : List.of("COMMIT")) {
-        String sql = bare && end.equals("COMMIT") ? body : "BEGIN; " + body + "; " + end;
+        String sql =
+            bare && end.equals("COMMIT") && !body.contains("SAVEPOINT")
+                ? body
+                : "BEGIN; " + body + "; " + end;
         List<String> expected = answers(oracle, List.of(sql));
         assertThat(answers(whole, List.of(sql))).as(sql).isEqualTo(expected);
         List<String> apart =

@@ -1,19 +1,29 @@
 package turntable.engine.write.piece;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.chain.Head;
 import turntable.engine.write.lock.Waiting;
+import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.rows.Version;
 import turntable.engine.write.table.Locking;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 
@@ -39,7 +49,15 @@ final class BorrowedTable {
 
     boolean written;
     @Nullable Row left;
+
+    /** The modes that the batch's own later pieces cannot have. */
+    int barred;
   }
+
+  /** Each piece that scans the table goes through them all, and holds up its lane meanwhile. */
+  private static final int MAX_SCANNED_ROWS = 128;
+
+  private static final int MAX_SCANNED_BYTES = 256 << 10;
 
   private final Locking locking;
   private final Supplier<Loan.Reach> reach;
@@ -49,7 +67,11 @@ final class BorrowedTable {
   private final Map<RowKey, Slot> slots = new HashMap<>();
   private final Map<RowKey, LockMode> kept = new HashMap<>(0);
 
+  private final Set<RowKey> keptGlances = new HashSet<>(0);
   private final @Nullable GuestLine line;
+
+  /** By primary key, all that was there before the batch, once a lock keeps it so. */
+  private @Nullable Map<RowKey, @Nullable Row> stored;
 
   private long base;
   private long inheritedSince = Long.MAX_VALUE;
@@ -81,12 +103,15 @@ final class BorrowedTable {
   }
 
   private boolean tryLock(@Nullable RowKey key, Slot slot, LockMode mode) {
+    if ((slot.barred & mode.bit()) != 0) {
+      return false;
+    }
     if (reach.get() == Loan.Reach.PRETENDED || (mode.blocked() & ~slot.blocked) == 0) {
       return true;
     }
     if (reach.get() == Loan.Reach.NEW_KEYS
         && mode != LockMode.GLANCE
-        && (slot.refused || (slot.found != null && mode.blocks(LockMode.CHANGE)))) {
+        && (slot.refused || mayHaveHadHolder(slot, mode))) {
       return false;
     }
     try {
@@ -99,6 +124,72 @@ final class BorrowedTable {
     }
     slot.blocked |= mode.blocked();
     return true;
+  }
+
+  /** Only an advisory lock takes these modes where no row is. */
+  private static boolean mayHaveHadHolder(Slot slot, LockMode mode) {
+    return mode == LockMode.FOR_UPDATE
+        || mode == LockMode.FOR_SHARE
+        || (slot.found != null && mode.blocks(LockMode.CHANGE));
+  }
+
+  /** Keeps the batch's later pieces from changing these keys, or with {@code all} any. */
+  void bar(Set<RowKey> keys, boolean all) {
+    keys.forEach(key -> slotOf(key).barred |= LockMode.GLANCE.blocked());
+    whole.barred |= all ? LockMode.SHARE.blocked() : 0;
+  }
+
+  void requireSmall() {
+    if (writer().head().snapshot().rowsToScan(List.of(), MAX_SCANNED_ROWS + 1) > MAX_SCANNED_ROWS
+        || (line != null && line.hasPending(writer()))) {
+      throw AgainException.stepByStep();
+    }
+  }
+
+  /** By primary key. They stay so only if the table is locked in SHARE mode. */
+  Map<RowKey, @Nullable Row> allRows() {
+    Map<RowKey, @Nullable Row> before = stored != null ? stored : newestRows();
+    stored = keepsWritersOff() ? before : null;
+    Map<RowKey, @Nullable Row> rows = new HashMap<>(before);
+    slots.forEach((key, slot) -> {
+      if (slot.written && key.primary()) {
+        rows.put(key, slot.left);
+      }
+    });
+    if (rows.size() > 2 * MAX_SCANNED_ROWS) {
+      throw AgainException.stepByStep();
+    }
+    return rows;
+  }
+
+  private Map<RowKey, @Nullable Row> newestRows() {
+    Head head = writer().head();
+    Layout layout = writer().layout();
+    // A link's rows reach the snapshot before they stop being pending.
+    List<RowKey> pending = head.pendingKeys();
+    Map<RowKey, @Nullable Row> rows = new HashMap<>();
+    int[] fields = IntStream.range(0, layout.columns() + 2).toArray();
+    long bytes = 0;
+    for (BatchStream part : head.snapshot().scan(fields, List.of(), 1)) {
+      try (part) {
+        for (Batch batch = part.next(); batch != null; batch = part.next()) {
+          bytes += Batches.bytes(batch);
+          if (bytes > MAX_SCANNED_BYTES) {
+            throw AgainException.stepByStep();
+          }
+          for (int i = 0; i < batch.size(); i++) {
+            Row row = layout.row(batch, i, false);
+            rows.put(layout.primaryKey(row), row);
+          }
+        }
+      }
+    }
+    pending.stream().filter(RowKey::primary).forEach(key -> rows.put(key, head.newest(key)));
+    return rows;
+  }
+
+  private boolean keepsWritersOff() {
+    return (whole.blocked & LockMode.ROW_EXCLUSIVE.bit()) != 0;
   }
 
   /** The newest row at a key. It stays so only if the key is locked, at least for a glance. */
@@ -126,7 +217,11 @@ final class BorrowedTable {
 
   /** Before the batch runs again. Its locks stay. */
   void forgetWrites() {
-    slots.values().forEach(slot -> slot.written = false);
+    whole.barred = 0;
+    for (Slot slot : slots.values()) {
+      slot.written = false;
+      slot.barred = 0;
+    }
   }
 
   /** Whether the table may have changed other than through the chain since the batch began. */
@@ -158,9 +253,17 @@ final class BorrowedTable {
     kept.merge(key, mode, LockMode::and);
   }
 
+  void keepGlance(RowKey key) {
+    keptGlances.add(key);
+  }
+
   /** From now on the locks that are kept pass on at a flip. */
   void prepareToCommit(LongSupplier ids) {
     keep(kept, ids);
+    keep(keptGlances.stream().collect(toMap(key -> key, _ -> LockMode.GLANCE)), ids);
+    if (keepsWritersOff()) {
+      keep(LockMode.SHARE, Map.of(), ids);
+    }
     if (isLockedToWrite()) {
       writer().gate().enter(locking.transaction().id());
     }
@@ -182,15 +285,19 @@ final class BorrowedTable {
 
   private void keep(Map<RowKey, LockMode> keys, LongSupplier ids) {
     if (!keys.isEmpty()) {
-      Version base = writer().head().version();
-      locking
-          .holdingTable(isLockedToWrite() ? LockMode.ROW_EXCLUSIVE : LockMode.ROW_SHARE)
-          .keep(
-              StagedPart.ofLocks(ids.getAsLong(), writer().epoch(), base.number(), base.position()),
-              keys,
-              true,
-              false);
+      keep(isLockedToWrite() ? LockMode.ROW_EXCLUSIVE : LockMode.ROW_SHARE, keys, ids);
     }
+  }
+
+  private void keep(LockMode tableMode, Map<RowKey, LockMode> keys, LongSupplier ids) {
+    Version base = writer().head().version();
+    locking
+        .holdingTable(tableMode)
+        .keep(
+            StagedPart.ofLocks(ids.getAsLong(), writer().epoch(), base.number(), base.position()),
+            keys,
+            true,
+            false);
   }
 
   private boolean isLockedToWrite() {
@@ -203,12 +310,15 @@ final class BorrowedTable {
    */
   void awaitCommitted() {
     Head head = writer().head();
-    if (slots.keySet().stream().anyMatch(head::isPending)) {
+    if (stored != null || slots.keySet().stream().anyMatch(head::isPending)) {
       head.drain();
     }
     Version version = head.version();
     base = version.number();
     if (isDisturbed()) {
+      if (stored != null) {
+        throw AgainException.overtaken();
+      }
       Snapshot table = writer().changes().at(version);
       slots.forEach((key, slot) -> {
         if (slot.looked && !slot.inherited && !isAsFound(key, slot, key.findIn(table))) {
@@ -239,12 +349,22 @@ final class BorrowedTable {
     return slot.inherited || (slot.written && !(onlyId && sameRow));
   }
 
+  boolean hasChanged() {
+    return slots.values().stream().anyMatch(slot -> slot.written);
+  }
+
   boolean keepsLocks() {
-    return !kept.isEmpty();
+    return !kept.isEmpty() || !keptGlances.isEmpty() || keepsWritersOff();
   }
 
   /** For when the batch's commits are on the chain. */
   void giveBack() {
+    // FOR SHARE is the weakest mode that covers both a glance and a parent's lock.
+    keptGlances.forEach(key ->
+        kept.merge(
+            key,
+            LockMode.GLANCE,
+            (held, glance) -> held.covers(glance) ? held : LockMode.FOR_SHARE));
     locking.keepOnly(kept);
     writer().gate().leave(locking.transaction().id());
   }

@@ -164,7 +164,9 @@ final class GuestBatch {
     boolean linksReads = lineId != id();
     List<PieceTable> tables =
         run.tables().stream()
-            .filter(table -> table.isWritten() || (linksReads && table.restsOnLine()))
+            // Later batches of the line use this one's locks, so only a link keeps them behind it.
+            .filter(table ->
+                table.isWritten() || (linksReads && (table.restsOnLine() || table.guardsReads())))
             .toList();
     List<Part> parts = new ArrayList<>(tables.size());
     for (PieceTable table : tables) {

@@ -71,6 +71,11 @@ final class GuestLine {
     return chain == null ? null : chain.rows.get(key);
   }
 
+  boolean hasPending(TableWriter writer) {
+    Chain chain = chains.get(writer);
+    return chain != null && !chain.rows.isEmpty();
+  }
+
   Chain chainOf(TableWriter writer) {
     return chains.computeIfAbsent(
         writer,

@@ -270,7 +270,7 @@ final class PieceRun implements Speculation {
     } catch (RunTables.BlockedException _) {
       ownStop = new Stop(position, null, null, null);
     } catch (SqlException error) {
-      if (tellsOfRows(error) && !call.handlesErrorsOf(position / 2) && !mayHaveDrawnAhead()) {
+      if (tellsOfRows(error) && !isGuarded(position / 2) && !mayHaveDrawnAhead()) {
         ownStop = new Stop(position, Reply.Failed.of(error), null, orphan);
       } else {
         refuse(error.state() == SqlState.QUERY_CANCELED ? error : refusal());
@@ -283,6 +283,10 @@ final class PieceRun implements Speculation {
     if (stop() != null || arrival.piece().undone()) {
       tables().forEach(PieceTable::rollBack);
     }
+  }
+
+  private boolean isGuarded(int index) {
+    return call.handlesErrorsOf(index) || (index < steps.size() && steps.get(index).guarded());
   }
 
   /** An earlier step of the statement that fails may have drawn for rows that it did not need. */
@@ -332,6 +336,10 @@ final class PieceRun implements Speculation {
       Flow flow = steps.get(index).flow();
       if (flow != null) {
         call.enter(index, flow, arrival.startOf(index));
+      }
+      Piece.KeyLock lock = steps.get(index).lock();
+      if (lock != null && arrival.has(lock.tableId())) {
+        tables.lock(position, lock);
       }
       if (!arrival.isHere(steps.get(index).atPartner())) {
         standBy(index);
@@ -425,13 +433,25 @@ final class PieceRun implements Speculation {
       return new RowsByKey(
           new Layout((Definition.Table) relation.definition()),
           IndexOffer.NONE,
-          key -> findAtOther(id, key));
+          key -> findAtOther(id, key),
+          () -> {
+            throw refusal();
+          });
     }
     TableWriter writer = memo.look(this, run -> run.toRead(id).writer());
     return new RowsByKey(
         writer.layout(),
         writer.head().snapshot().indexes(),
-        key -> memo.<@Nullable Row>look(this, run -> run.tables.get(id).find(key)));
+        key -> memo.<@Nullable Row>look(this, run -> run.tables.get(id).find(key)),
+        () -> memo.look(this, run -> run.scan(id)));
+  }
+
+  private List<Row> scan(long tableId) {
+    // Older nodes take over no lock of a batch but those on keys.
+    if (services.catalog().version() < Piece.GUARDS_SINCE) {
+      throw refusal();
+    }
+    return tables.get(tableId).scan();
   }
 
   /** The id and the stamp of a new row differ from run to run, and only its writer needs them. */

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Part;
@@ -18,6 +21,7 @@ import turntable.engine.write.rows.Expectations;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.table.Change;
@@ -41,10 +45,18 @@ final class PieceTable {
   private String operation = StagedPart.LOCK;
   private long shape;
   private boolean inDoubt;
+  private boolean isolated;
+  private boolean scanned;
+
+  /** For one that is isolated, the keys whose rows or absence it has read. */
+  private final Set<RowKey> glanced = new HashSet<>(0);
+
   private @Nullable Change change;
   private Head.@Nullable Sealer sealer;
 
-  PieceTable(BorrowedTable table, Request.Target target) {
+  /** {@code isolated} is as in {@link Piece}. */
+  PieceTable(BorrowedTable table, Request.Target target, boolean isolated) {
+    this.isolated = isolated;
     this.table = table;
     this.target = target;
   }
@@ -71,10 +83,27 @@ final class PieceTable {
     // A holder of EXCLUSIVE changes rows without locking them.
     inDoubt |= !table.tryLock(null, LockMode.ROW_SHARE) || !table.tryLock(key, LockMode.GLANCE);
     Row row = table.at(key);
+    if (isolated) {
+      glanced.add(key);
+    }
     if (row == null || key.primary()) {
       seen.expect(key, RowKey.stampOf(row));
     }
     return row;
+  }
+
+  /** All the rows, as the piece would find them now. It refuses unless they are few. */
+  List<Row> scan() {
+    table.requireSmall();
+    scanned = true;
+    inDoubt |= !table.tryLock(null, LockMode.SHARE);
+    Map<RowKey, @Nullable Row> rows = table.allRows();
+    written.forEach((key, row) -> {
+      if (key.primary()) {
+        rows.put(key, row);
+      }
+    });
+    return rows.values().stream().flatMap(Stream::ofNullable).toList();
   }
 
   /** As {@link #find}, but only its key columns can be relied on, and only once it is locked. */
@@ -125,6 +154,7 @@ final class PieceTable {
     rowDelta = 0;
     operation = StagedPart.LOCK;
     locks.clear();
+    isolated = false;
     missingParents.forEach(key -> locks.put(key, LockMode.GLANCE));
   }
 
@@ -132,9 +162,19 @@ final class PieceTable {
     return written;
   }
 
-  /** Shows its rows to the later pieces of its batch. */
+  /**
+   * Shows its rows to the later pieces of its batch. Unless a link puts their commits after its
+   * own, they must not change what it has read.
+   */
   void publish() {
     written.forEach(table::put);
+    if (guardsReads() && !isWritten()) {
+      table.bar(glanced, scanned);
+    }
+  }
+
+  boolean guardsReads() {
+    return isolated && (scanned || !glanced.isEmpty());
   }
 
   void keepAllLocks() {
@@ -142,7 +182,8 @@ final class PieceTable {
   }
 
   boolean restsOnLine() {
-    return seen.keys().stream().anyMatch(key -> table.hasChanged(key, false))
+    return (scanned && table.hasChanged())
+        || seen.keys().stream().anyMatch(key -> table.hasChanged(key, false))
         || parents.keySet().stream().anyMatch(key -> table.hasChanged(key, true));
   }
 
@@ -152,12 +193,16 @@ final class PieceTable {
         table.keepUntilOutcome(key, mode);
       }
     });
+    if (isolated) {
+      glanced.stream().filter(key -> !written.containsKey(key)).forEach(table::keepGlance);
+    }
   }
 
   /** Whether it has seen or locked a row of a commit that is still on its way. */
   boolean restsOnChain() {
     Head head = writer().head();
-    return seen.keys().stream().anyMatch(head::isPending)
+    return (scanned && !head.pendingKeys().isEmpty())
+        || seen.keys().stream().anyMatch(head::isPending)
         || parents.keySet().stream().anyMatch(key -> !hasParent(key, key.findIn(head.snapshot())));
   }
 
@@ -180,7 +225,8 @@ final class PieceTable {
     Head head = writer().head();
     var _ = table.tenure();
     if (table.isDisturbed()
-        && !(seen.holdIn(head::newest)
+        && !(!scanned
+            && seen.holdIn(head::newest)
             && parents.keySet().stream().allMatch(key -> hasParent(key, head.newest(key))))) {
       throw AgainException.overtaken();
     }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import turntable.engine.run.AgainException;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
 import turntable.kernel.DataSource;
@@ -16,10 +16,12 @@ import turntable.kernel.vector.Batches;
 import turntable.sql.schema.Definition;
 import turntable.table.Row;
 
-/**
- * A table as a piece's queries read it. It refuses any scan that does not name its rows by a key.
- */
-record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable Row> finder)
+/** A table as a piece's queries read it. A scan that names no keys gets {@code all} its rows. */
+record RowsByKey(
+    Layout layout,
+    IndexOffer indexes,
+    Function<RowKey, @Nullable Row> finder,
+    Supplier<List<Row>> all)
     implements DataSource {
   /** So many that a join always looks its rows up. */
   private static final long CLAIMED_ROWS = 1L << 30;
@@ -38,13 +40,8 @@ record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable R
 
   @Override
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
-    List<Row> rows = new ArrayList<>(1);
-    for (RowKey key : keysNamedBy(restrictions, layout)) {
-      Row row = finder.apply(key);
-      if (row != null) {
-        rows.add(row);
-      }
-    }
+    List<RowKey> keys = keysNamedBy(restrictions, layout);
+    List<Row> rows = keys == null ? new ArrayList<>(all.get()) : rowsAt(keys);
     if (rows.isEmpty()) {
       return List.of(() -> null);
     }
@@ -52,7 +49,18 @@ record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable R
     return List.of(Batches.stream(List.of(layout.batchOf(rows, fields))));
   }
 
-  private static List<RowKey> keysNamedBy(List<Restriction> restrictions, Layout layout) {
+  private List<Row> rowsAt(List<RowKey> keys) {
+    List<Row> rows = new ArrayList<>(1);
+    for (RowKey key : keys) {
+      Row row = finder.apply(key);
+      if (row != null) {
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  private static @Nullable List<RowKey> keysNamedBy(List<Restriction> restrictions, Layout layout) {
     for (int constraint = 0; constraint < layout.constraints(); constraint++) {
       Definition.Key key = layout.constraint(constraint);
       List<List<Object>> named =
@@ -67,7 +75,7 @@ record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable R
         return keys;
       }
     }
-    throw AgainException.stepByStep();
+    return null;
   }
 
   /** Null unless the restrictions leave each of the columns a few values. */

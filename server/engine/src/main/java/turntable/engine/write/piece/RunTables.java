@@ -10,6 +10,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.table.Row;
 
@@ -46,7 +47,11 @@ final class RunTables {
   PieceTable get(long id) {
     return byId.computeIfAbsent(
         id,
-        _ -> new PieceTable(loan.table(arrival.writer(id)), arrival.piece().table(id).target()));
+        _ ->
+            new PieceTable(
+                loan.table(arrival.writer(id)),
+                arrival.piece().table(id).target(),
+                arrival.piece().isolated()));
   }
 
   void lock(int position, PieceTable table, @Nullable RowKey key, LockMode mode) {
@@ -56,6 +61,16 @@ final class RunTables {
       loan.barred().add(need);
       throw new BlockedException();
     }
+  }
+
+  void lock(int position, Piece.KeyLock lock) {
+    PieceTable table = get(lock.tableId());
+    lock(position, table, null, LockMode.ROW_SHARE);
+    lock(
+        position,
+        table,
+        table.writer().layout().key(RowKey.PRIMARY, List.copyOf(lock.key())),
+        lock.mode());
   }
 
   /** False if there is none. */

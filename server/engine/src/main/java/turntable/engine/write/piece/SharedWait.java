@@ -269,6 +269,10 @@ final class SharedWait {
         }
         throw new AgainException(Reply.Why.WOULD_WAIT);
       }
+      if (piece.piece().holdsLocks() && !Futures.awaitFor(dismissed, LONGEST_BRIEF.toNanos())) {
+        // The holder may be waiting for one of those locks, and no one would see that deadlock.
+        throw new AgainException(Reply.Why.WOULD_WAIT);
+      }
       CompletableFuture<Void> end =
           piece.unheard
               ? dismissed.copy().completeOnTimeout(null, UNHEARD.toNanos(), TimeUnit.NANOSECONDS)

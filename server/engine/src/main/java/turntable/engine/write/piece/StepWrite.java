@@ -55,7 +55,7 @@ record StepWrite(
         (Program.Write<PlannedQuery>) execution.statement().program();
     if (program.changes().isReadSingly()
         || program.lateTies() != null
-        || !program.saved().isEmpty()) {
+        || program.saved().stream().anyMatch(PlannedQuery::draws)) {
       throw AgainException.stepByStep();
     }
     TableWriter writer = table.writer();

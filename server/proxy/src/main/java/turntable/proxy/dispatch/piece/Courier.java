@@ -66,9 +66,11 @@ public final class Courier {
    * Null unless the tables, which are in rising order, have one writer or two. That of a {@code
    * written} one commits.
    *
+   * @param companions those that should come to have one writer
    * @param confirm whether to ask for a read point even if their routes are known
    */
-  public @Nullable Delivery to(long[] tableIds, long[] written, boolean confirm) {
+  public @Nullable Delivery to(
+      long[] tableIds, long[] written, long[] companions, boolean confirm) {
     List<Request.Target> targets = confirm ? null : known(tableIds);
     ReadPoint point = null;
     if (targets == null) {
@@ -94,8 +96,8 @@ public final class Courier {
       writers.put(target.head().id(), writer);
     }
     Fleet fleet = links.catalog().fleet();
-    if (Arrays.stream(tableIds).anyMatch(id -> fleet.homeOf(id) != fleet.homeOf(written[0]))) {
-      companions.noteApart(tableIds);
+    if (Arrays.stream(companions).anyMatch(id -> fleet.homeOf(id) != fleet.homeOf(written[0]))) {
+      this.companions.noteApart(companions);
     }
     int nodes = new HashSet<>(writers.values()).size();
     long lead = nodes == 1 ? written[0] : leaders.among(written);
@@ -105,6 +107,11 @@ public final class Courier {
   /** Whether every engine can answer a piece that is rolled back, or lacks a parent. */
   public boolean carriesUndone() {
     return links.catalog().version() >= Piece.UNDONE_SINCE;
+  }
+
+  /** Whether every engine knows of isolation, earlier reads, savepoints and advisory locks. */
+  public boolean carriesGuards() {
+    return links.catalog().version() >= Piece.GUARDS_SINCE;
   }
 
   /** Whether every writer can run triggers as steps. */

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
@@ -48,6 +49,24 @@ public final class Delivery {
 
   /** It has had no effect. */
   public record Returned(Reply.Why why) implements Receipt {}
+
+  /**
+   * What a piece's transaction is like, as in {@link Piece}.
+   *
+   * @param readersLocks the conditions under which its earlier reads have kept their locks
+   */
+  public record Manner(boolean undone, boolean isolated, List<EntryChange> readersLocks) {
+    private Piece pieceOf(
+        Premises premises,
+        List<Piece.Table> tables,
+        List<Piece.Step> steps,
+        @Nullable Address partner) {
+      List<EntryChange> conditions = new ArrayList<>(premises.conditions());
+      conditions.addAll(readersLocks);
+      return new Piece(
+          conditions, tables, steps, partner, undone, isolated, !readersLocks.isEmpty());
+    }
+  }
 
   private record Sent(Statement statement, Invocation invocation) {}
 
@@ -150,7 +169,7 @@ public final class Delivery {
   /** {@code entries} must have the tables' definitions as of any confirmed read point. */
   public Receipt send(
       List<Piece.Step> steps,
-      boolean undone,
+      Manner manner,
       Premises premises,
       Entries entries,
       Cancellation cancellation) {
@@ -171,7 +190,7 @@ public final class Delivery {
       Request.RunPiece request =
           new Request.RunPiece(
               new CommitId(Math.max(position(), links.positions().fresh()), id),
-              new Piece(premises.conditions(), tables, steps, partner, undone),
+              manner.pieceOf(premises, tables, steps, partner),
               lostItsTurn);
       Reply reply = exchange(request, cancellation, budget);
       if (reply instanceof Reply.Again(Reply.Why why)) {
@@ -223,7 +242,8 @@ public final class Delivery {
         id,
         links.self(),
         new Request.RunPiece(
-            work.id(), new Piece(work.piece().premises(), tables, steps, null, false)),
+            work.id(),
+            new Piece(work.piece().premises(), tables, steps, null, false, false, false)),
         Terms.NONE);
   }
 
