@@ -36,6 +36,15 @@ The price: a piece that writes a row which a serializable piece has only read wa
 - The table of advisory locks joins no group of tables, since all applications share it. It is often the piece's second writer.
 - A write with an aggregate in a subquery was kept out of pieces for its saved rows. The first concurrent test passed with no piece in it, which only the count showed.
 
+## On real processes
+
+Twenty clients mixed serializable pieces, stepwise transactions and snapshots on three small tables, through flips, kills and freezes. Their record had no dependency cycle, though under `REPEATABLE READ` it has one within a second.
+That does not show that the barring is needed, which still rests on the model.
+
+A piece that finds a row or a table being written gives up, and can then be refused like any other transaction. Other pieces cause that too.
+Where each of 18 clients read one of 24 rows and wrote another, 15% of the attempts got `40001`, and 27% when a fifth of the reads were scans.
+
 ## Left out
 
 `pg_try_advisory_xact_lock`, a key that the piece computes, `ROLLBACK TO`, and a serializable transaction whose first read came in an earlier trip.
+Such a transaction can be refused on every retry while pieces keep changing its row (`outrun-by-pieces`). `Locks.reserve` could keep the row for its retry, but would stall the row for each client that does not come back.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.catalog.state.Command;
 import turntable.engineapi.Reply;
@@ -147,6 +148,29 @@ class PieceGuardsTest extends TappedCluster {
     two.must(ADD);
     assertThat(one.run(ADD + "; " + ADD + "; COMMIT")).isEqualTo("error 40001");
     one.must("ROLLBACK");
+  }
+
+  @Test
+  @ExpectedToFail(value = "outrun-by-pieces", withExceptions = AssertionError.class)
+  void aTransactionThatIsRefusedAgainAndAgainGetsItsTurn() {
+    assertThat(IntStream.range(0, 10).mapToObj(_ -> attemptBesidePiece(SERIALIZABLE)))
+        .contains("done");
+  }
+
+  @Test
+  void aTableLockGivesItThatTurn() {
+    assertThat(attemptBesidePiece(SERIALIZABLE + "; LOCK t IN SHARE MODE")).isEqualTo("done");
+  }
+
+  /** A piece for the same row arrives between the snapshot and the write. */
+  private String attemptBesidePiece(String begin) {
+    one.must(begin, "SELECT v FROM t WHERE id = 1");
+    CompletableFuture<String> piece = two.start(SERIALIZABLE + "; " + ADD + "; COMMIT");
+    Futures.awaitFor(piece, TimeUnit.MILLISECONDS.toNanos(300));
+    String outcome = attempt(one, List.of(ADD, "COMMIT"));
+    var _ = piece.join();
+    two.must("ROLLBACK");
+    return outcome;
   }
 
   @ParameterizedTest
