@@ -306,7 +306,8 @@ public final class Desk implements ClientRequest.Meanings {
       return new LoneWrite(this, request, own, known);
     }
     // The whole transaction may be here, and then does better as one piece.
-    if (transaction.isBlank() && connection.received() - connection.taken() > request.messages) {
+    if (transaction.mayGoOnAsPiece()
+        && connection.received() - connection.taken() > request.messages) {
       throw new MissedException(Miss.MESSAGES);
     }
     return new StagedWrite(this, request, own, known);
