@@ -156,7 +156,7 @@ public final class ProxyNode implements AutoCloseable {
                     subscriptions.procedures(),
                     evidence.procedures(),
                     new StatementCheck(guard, controller).procedures(),
-                    DriftProcedures.all(quarantines))
+                    DriftProcedures.all(quarantines, dispatcher::hasEngineA))
                 .flatMap(List::stream)
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
             subscriptions,

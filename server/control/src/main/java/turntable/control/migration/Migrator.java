@@ -1,5 +1,7 @@
 package turntable.control.migration;
 
+import static turntable.controlapi.Plural.count;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,16 +112,15 @@ public final class Migrator {
   /** {@code startedAt} is the log position at which it was started, resumed or last advanced. */
   private void run(Migration migration, long startedAt, long position) {
     Engine to = migration.to();
-    if (haltedForNoNode(migration)) {
-      return;
-    }
     List<Long> named = tablesOf(migration);
     Map<Long, Engine> owners = entries.owners(named);
     List<Long> chosen = named.stream().filter(owners::containsKey).toList();
     List<Long> elsewhere = chosen.stream().filter(table -> owners.get(table) != to).toList();
     long movedBefore = (long) chosen.size() - elsewhere.size();
     if (!update(
-        migration, current -> current.at(movedBefore, chosen.size(), System.currentTimeMillis()))) {
+            migration,
+            current -> current.at(movedBefore, chosen.size(), System.currentTimeMillis()))
+        || haltedForNoNode(migration)) {
       return;
     }
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
@@ -462,10 +463,6 @@ public final class Migrator {
     return needs.isEmpty()
         ? "When it ended, no table or known statement needed engine A."
         : "When it ended, engine A was still needed for " + String.join(" and ", needs) + ".";
-  }
-
-  private static String count(long number, String noun) {
-    return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
   }
 
   private void end(Migration migration, State state, String why) {

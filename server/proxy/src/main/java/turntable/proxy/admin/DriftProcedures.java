@@ -3,6 +3,7 @@ package turntable.proxy.admin;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.proxy.drift.Quarantines;
@@ -15,7 +16,7 @@ import turntable.sql.type.SqlType;
 public final class DriftProcedures {
   private DriftProcedures() {}
 
-  public static List<Procedure> all(Quarantines quarantines) {
+  public static List<Procedure> all(Quarantines quarantines, BooleanSupplier hasEngineA) {
     return List.of(
         Procedures.action(
             "release_drift",
@@ -47,8 +48,14 @@ public final class DriftProcedures {
                     SqlState.UNDEFINED_TABLE,
                     "table \"" + arguments.get(0) + "." + arguments.get(1) + "\" does not exist");
               }
-              quarantines.update(quarantine ->
-                  quarantine.verifying(table.id(), Boolean.TRUE.equals(arguments.get(2))));
+              boolean on = Boolean.TRUE.equals(arguments.get(2));
+              if (on && !hasEngineA.getAsBoolean()) {
+                throw new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "a table cannot be verified while engine A is off")
+                    .with('H', "Start a node of engine A first.");
+              }
+              quarantines.update(quarantine -> quarantine.verifying(table.id(), on));
             }));
   }
 }

@@ -531,7 +531,14 @@ public final class DriftGuard implements AutoCloseable {
 
     /** What cannot be shown to agree does not run on B. */
     private Optional<String> verify(ReadPoint point) {
-
+      if (!dispatcher.hasEngineA()) {
+        throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "this statement uses a table that is verified against engine A, which is off")
+            .with(
+                'H',
+                "Start engine A, or call turntable.verify_table with false. turntable.needs_engine_a lists such tables.");
+      }
       Optional<String> unknown =
           Optional.of(
               "it uses a verified table, and the engines' answers to it cannot be compared");

@@ -1,6 +1,7 @@
 package turntable.system.drift;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -100,6 +101,55 @@ class EngineAOffTest {
   }
 
   @Test
+  void noTableStartsBeingVerifiedWithoutIt() throws SQLException {
+    turnItOff();
+    assertThat(sql.answer("CALL turntable.verify_table('public', 't', true)")).contains("55000");
+    assertThat(sql.answer("INSERT INTO t (v) VALUES (1) RETURNING v")).isEqualTo("1");
+  }
+
+  @Test
+  void aTableThatIsStillVerifiedSaysHowToGoOn() throws SQLException {
+    sql.run("CALL turntable.verify_table('public', 't', true)");
+    List<String> statements =
+        List.of(
+            "INSERT INTO t (v) VALUES (1)",
+            "SELECT sum(v) FROM t",
+            "SELECT v FROM t WHERE id = 1",
+            "UPDATE t SET v = 1 WHERE id = 1",
+            "UPDATE t SET v = 1 WHERE id = 1; UPDATE t SET v = 2 WHERE id = 1");
+    for (String statement : statements) {
+      sql.run(statement);
+    }
+    turnItOff();
+    assertThat(statements).allSatisfy(each -> assertThat(sql.answer(each)).contains("0A000"));
+    assertThatThrownBy(() -> sql.run("TABLE t"))
+        .hasMessageContainingAll("engine A", "verify_table");
+
+    cluster.start("engine-a-1");
+    sql.await("SELECT count(*) FROM turntable.nodes WHERE role = 'engine-a'", "1", "SELECT 1");
+    assertThat(sql.answer("SELECT v FROM t")).isEqualTo("2");
+    stopTheLast("engine-a-1");
+    sql.run("CALL turntable.verify_table('public', 't', false)");
+    assertThat(sql.answer("SELECT v FROM t")).isEqualTo("2");
+  }
+
+  @Test
+  void aMoveToItHaltsWithItsTablesCounted() throws SQLException {
+    turnItOff();
+    sql.run("CALL turntable.migrate('a', '*')");
+    sql.await("SELECT state, moved, total FROM turntable.migrations", "halted|0|1", "SELECT 1");
+  }
+
+  private void turnItOff() throws SQLException {
+    stopTheLast("engine-a-1", "engine-a-2");
+  }
+
+  private void stopTheLast(String... nodes) throws SQLException {
+    List.of(nodes).forEach(cluster::stop);
+    sql.await("SELECT count(*) FROM turntable.nodes WHERE role = 'engine-a'", "0", "SELECT 1");
+  }
+
+  @Test
   void aBlockerIsToldToEachNewController() throws SQLException {
     String read = "SELECT v FROM t WHERE " + BLOCKED.formatted("t");
     sql.run(read);
@@ -123,9 +173,7 @@ class EngineAOffTest {
 
   @Test
   void aBlockerWaitsForAnEngineAThatIsStarting() throws SQLException {
-    cluster.stop("engine-a-1");
-    cluster.stop("engine-a-2");
-    sql.await("SELECT count(*) FROM turntable.nodes WHERE role = 'engine-a'", "0", "SELECT 1");
+    turnItOff();
     CompletableFuture<String> read =
         CompletableFuture.supplyAsync(
             () -> sql.answer("SELECT count(*) FROM t WHERE " + BLOCKED.formatted("t")));
