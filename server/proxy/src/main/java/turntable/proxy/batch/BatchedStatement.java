@@ -185,7 +185,8 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
                 choice.relations(),
                 () -> whole.get().statement(),
                 audience.roleId,
-                session.databaseId());
+                session.databaseId(),
+                settings.ofSubscription());
     if (engine == null) {
       line.answeredFromCache(rows);
     } else {

@@ -145,7 +145,11 @@ public final class EngineCalls {
   private Line lineOf(Statement statement, SessionState session) {
     return host.services()
         .statistics()
-        .lineOf(statement, session.role().id(), session.databaseId());
+        .lineOf(
+            statement,
+            session.role().id(),
+            session.databaseId(),
+            session.settings().ofSubscription());
   }
 
   /** Runs a statement in its own right. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.controlapi.Applying;
+import turntable.controlapi.Subscription;
 import turntable.engineapi.Terms;
 import turntable.net.Share;
 import turntable.sql.type.IntervalStyle;
@@ -37,6 +38,7 @@ public final class Values {
   private final long timeLimitMillis;
   private final long idleMillis;
   private final Terms terms;
+  private final boolean ofSubscription;
   private final boolean traced;
   private final int traceOneIn;
   private final long traceThresholdMillis;
@@ -82,6 +84,7 @@ public final class Values {
                 new Share(
                     Priorities.named(get(Settings.PRIORITY)),
                     atLogin.getOrDefault(Settings.SESSION_AUTHORIZATION, "").hashCode()));
+    ofSubscription = Subscription.APPLICATION.equals(atLogin.get("application_name"));
     traced = isOn(Settings.TRACE);
     traceThresholdMillis = amount(Settings.TRACE_THRESHOLD);
     traceOneIn = Integer.parseInt(get(Settings.TRACE_ONE_IN));
@@ -128,6 +131,11 @@ public final class Values {
 
   public boolean isReplica() {
     return get(Settings.REPLICATION_ROLE).equals("replica");
+  }
+
+  /** Whether the session signed in under the name that subscriptions use. */
+  public boolean ofSubscription() {
+    return ofSubscription;
   }
 
   /** Null unless this is a subscription that follows its source. */

@@ -12,7 +12,7 @@ final class Family {
   /** With one table for each customer, a line for each would crowd out all other statements. */
   private static final int MAX_LINES = 8;
 
-  record Key(long role, long database, long shape) {}
+  record Key(long role, long database, boolean bySubscription, long shape) {}
 
   final Key key;
 
@@ -35,8 +35,11 @@ final class Family {
     return shape.chars().asLongStream().reduce(0, (hash, c) -> HashCommon.mix(hash + c));
   }
 
-  boolean serves(long role, long database) {
-    return key.role() == role && key.database() == database && !forgotten;
+  boolean serves(long role, long database, boolean bySubscription) {
+    return key.role() == role
+        && key.database() == database
+        && key.bySubscription() == bySubscription
+        && !forgotten;
   }
 
   void forget() {

@@ -95,9 +95,10 @@ public final class Line {
     return new Usage(
         key.role(),
         key.database(),
-        key.shape(),
+        // So that it is never added up with a client's.
+        key.bySubscription() ? ~key.shape() : key.shape(),
         manyTables,
-        text,
+        key.bySubscription() ? text + " /* by a subscription */" : text,
         timings(Engine.A.ordinal()),
         timings(Engine.B.ordinal()),
         timings(FROM_CACHE));

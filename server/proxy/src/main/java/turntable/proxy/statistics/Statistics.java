@@ -57,8 +57,9 @@ public final class Statistics {
   }
 
   /** Where this role's runs of the statement are counted. */
-  public Line lineOf(Statement statement, long role, long database) {
-    return lineOf(statement, statement.bound().relations(), () -> statement, role, database);
+  public Line lineOf(Statement statement, long role, long database, boolean bySubscription) {
+    return lineOf(
+        statement, statement.bound().relations(), () -> statement, role, database, bySubscription);
   }
 
   /** For one like {@code statement} on the tables of these slots, which {@code own} makes. */
@@ -67,14 +68,15 @@ public final class Statistics {
       List<Relation> slots,
       Supplier<Statement> own,
       long role,
-      long database) {
+      long database,
+      boolean bySubscription) {
     Family family = (Family) statement.counts().get();
     // The cache must hear of some runs, or it would take a busy statement for an unused one.
     if (family == null
-        || !family.serves(role, database)
+        || !family.serves(role, database, bySubscription)
         || ThreadLocalRandom.current().nextInt(64) == 0) {
       long shape = family == null ? Family.shapeOf(statement) : family.key.shape();
-      family = families.get(new Family.Key(role, database, shape), Family::new);
+      family = families.get(new Family.Key(role, database, bySubscription, shape), Family::new);
       statement.counts().set(family);
     }
     Line line = family.find(slots);

@@ -161,6 +161,15 @@ class SubscriptionChangesTest extends SubscriptionFixture {
     assertSame();
     String updates = " FROM turntable.statements WHERE query LIKE 'UPDATE public.t %'";
     await("SELECT sum(calls)" + updates, "2");
+
+    assertThat(
+            ask(
+                cluster,
+                "SELECT bool_and(query LIKE '% /* by a subscription */') FROM turntable.statements WHERE query !~* '^(SELECT|TABLE)'"))
+        .isEqualTo("t");
+    run(cluster, "SELECT min(id) FROM t");
+    assertThat(ask(cluster, "SELECT query FROM turntable.statements WHERE query ~ 'min.id'"))
+        .isEqualTo("SELECT min(id) FROM t");
   }
 
   @Test
