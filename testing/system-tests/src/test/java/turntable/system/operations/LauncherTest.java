@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.Shell;
 
 /** The script of a release that has no code caches, with a JDK that only notes its last word. */
@@ -20,6 +21,21 @@ class LauncherTest {
   @CsvSource({"restart, 4, caches restart", "restart, 0, restart", "up, 4, up"})
   void aRestartFirstMakesTheCodeCaches(
       String command, String rehearsal, String expected, @TempDir Path root) throws IOException {
+    launch(root, command, rehearsal).checked();
+    assertThat(String.join(" ", Files.readAllLines(root.resolve("jdk/bin/java.log"))))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"test", "archive"})
+  void aCommandThatNeedsTheSourceSaysSo(String command, @TempDir Path root) throws IOException {
+    Shell.Result refused = launch(root, command, "0");
+    assertThat(refused.status()).isEqualTo(1);
+    assertThat(refused.output()).contains(command + " needs a checkout");
+  }
+
+  private static Shell.Result launch(Path root, String command, String rehearsal)
+      throws IOException {
     Path jdk = Files.createDirectories(root.resolve("jdk/bin")).getParent();
     Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"25\"\n");
     for (String program : List.of("bin/java", "bin/javac")) {
@@ -31,12 +47,8 @@ class LauncherTest {
     Path launcher = root.resolve("turntable");
     Files.copy(Path.of("../../turntable"), launcher, StandardCopyOption.COPY_ATTRIBUTES);
 
-    Shell.run(
-            Map.of("JAVA_HOME", jdk.toString(), "TURNTABLE_REHEARSAL_SECONDS", rehearsal),
-            List.of(launcher.toString(), command))
-        .checked();
-
-    assertThat(String.join(" ", Files.readAllLines(jdk.resolve("bin/java.log"))))
-        .isEqualTo(expected);
+    return Shell.run(
+        Map.of("JAVA_HOME", jdk.toString(), "TURNTABLE_REHEARSAL_SECONDS", rehearsal),
+        List.of(launcher.toString(), command));
   }
 }
