@@ -24,6 +24,7 @@ import turntable.adoption.TakeOver;
 import turntable.blob.BlobStore;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.client.Progress;
+import turntable.controlapi.Plural;
 import turntable.controlapi.TablePattern;
 import turntable.sql.SqlException;
 
@@ -183,17 +184,17 @@ final class AdoptCommand implements Callable<Integer> {
           action.takeOver ? "no adopted table matches" : "the catalog has no table that matches");
     }
     long done = count(Report.Result.DONE);
-    String tables = "%,d %s".formatted(done, done == 1 ? "table" : "tables");
+    String tables = Plural.count(done, "table");
     System.out.printf(
         "%s. Done before: %,d. Refused: %,d.%n",
         action.takeOver
             ? (dryRun ? "Would take over " : "Took over ") + tables
-            : "%s %s, with %,d rows in %,d files of %,d MB"
+            : "%s %s, with %s in %s of %,d MB"
                 .formatted(
                     dryRun ? "Would adopt" : "Adopted",
                     tables,
-                    sum(Report::rows),
-                    sum(Report::files),
+                    Plural.count(sum(Report::rows), "row"),
+                    Plural.count(sum(Report::files), "file"),
                     sum(Report::bytes) >> 20),
         count(Report.Result.ALREADY),
         count(Report.Result.FAILED));

@@ -1,5 +1,7 @@
 package turntable.cli;
 
+import static turntable.controlapi.Plural.count;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -119,13 +121,11 @@ final class BackupCommand implements Callable<Integer> {
     Path since = mode.since;
     return String.format(
             Locale.ROOT,
-            "Backed up %,d tables and %,d files at position %d to %s.",
-            info.tables(),
-            info.objects(),
+            "Backed up %s and %s at position %d to %s.",
+            count(info.tables(), "table"),
+            count(info.objects(), "file"),
             info.position(),
             target)
-        + (since == null
-            ? ""
-            : String.format(Locale.ROOT, " It shares %,d files with %s.", shared, since));
+        + (since == null ? "" : " It shares %s with %s.".formatted(count(shared, "file"), since));
   }
 }

@@ -1,5 +1,7 @@
 package turntable.cli;
 
+import static turntable.controlapi.Plural.count;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -51,7 +53,9 @@ final class BlobCommand {
             throw new IllegalStateException("the retention changed meanwhile; try again");
           }
           System.out.println(
-              "Old versions are kept for " + Retention.of(catalog).minutes() + " minutes.");
+              "Old versions are kept for "
+                  + count(Retention.of(catalog).minutes(), "minute")
+                  + ".");
           return 0;
         });
   }
@@ -74,10 +78,10 @@ final class BlobCommand {
                   name,
                   report -> {
                     System.out.println(
-                        report.movingGroups()
-                            + " groups are moving, and "
-                            + report.shortGroups()
-                            + " lack a copy"
+                        count(report.movingGroups(), "group of files is", "groups of files are")
+                            + " moving, and "
+                            + count(report.shortGroups(), "lacks", "lack")
+                            + " a copy"
                             + (report.nodesDown().isEmpty()
                                 ? ""
                                 : "; down: " + report.nodesDown()));

@@ -12,6 +12,7 @@ final class CachesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Training.makeCaches();
+    System.out.println("The code caches are ready.");
     return 0;
   }
 }

@@ -31,6 +31,7 @@ final class CatalogCommand {
           "Make this machine's catalog members founders of a new, empty cluster. Never run it again for that cluster.")
   int create(@Mixin DirectoryOption where) throws IOException {
     where.directory().foundCatalog(where.directory().description(), where.cluster().nodes());
+    System.out.println("This machine's catalog members are ready to start.");
     return 0;
   }
 
@@ -43,6 +44,7 @@ final class CatalogCommand {
     Address member = addressOf(name, where.directory().description());
     return administer(
         where,
+        name + " is a member of the catalog.",
         catalog -> {
           // A node that is starting listens before it answers.
           Deadline started = Deadline.after(START_WAIT);
@@ -59,7 +61,10 @@ final class CatalogCommand {
   int remove(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
     Address member = addressOf(name, where.directory().description());
-    return administer(where, catalog -> catalog.removeMember(member, Deadline.after(MAX_WAIT)));
+    return administer(
+        where,
+        name + " is no longer a member of the catalog.",
+        catalog -> catalog.removeMember(member, Deadline.after(MAX_WAIT)));
   }
 
   @Command(
@@ -89,7 +94,10 @@ final class CatalogCommand {
         absent == null
             ? List.of()
             : absent.stream().map(name -> addressOf(name, description)).toList();
-    return administer(where, catalog -> catalog.recoverWithout(members, Deadline.after(MAX_WAIT)));
+    return administer(
+        where,
+        "The catalog has recovered. Start the other nodes.",
+        catalog -> catalog.recoverWithout(members, Deadline.after(MAX_WAIT)));
   }
 
   private static Address addressOf(String name, ClusterDescription description) {
@@ -101,11 +109,14 @@ final class CatalogCommand {
   }
 
   private static int administer(
-      DirectoryOption where, Function<Administration, CompletableFuture<Method.Nothing>> action)
+      DirectoryOption where,
+      String done,
+      Function<Administration, CompletableFuture<Method.Nothing>> action)
       throws IOException {
     where
         .cluster()
         .withCatalog((_, catalog) -> Transport.await(action.apply(catalog.administration())));
+    System.out.println(done);
     return 0;
   }
 }

@@ -1,5 +1,7 @@
 package turntable.cli;
 
+import static turntable.controlapi.Plural.count;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -67,23 +69,23 @@ final class CheckCommand implements Callable<Integer> {
     }
     System.out.printf(
         Locale.ROOT,
-        "Blobs: %,d objects, %,d damaged copies found, %,d copies made.%n",
-        copies.objects(),
-        damaged,
-        copied);
+        "Blobs: %s, %s found, %s made.%n",
+        count(copies.objects(), "object"),
+        count(damaged, "damaged copy", "damaged copies"),
+        count(copied, "copy", "copies"));
     if (copies.shortGroups() > 0) {
       System.out.printf(
           Locale.ROOT,
-          "Problem: %d groups have too few copies. Start the nodes that are down %s, or make room on full ones.%n",
-          copies.shortGroups(),
+          "Problem: %s too few copies. Start the nodes that are down %s, or make room on full ones.%n",
+          count(copies.shortGroups(), "group of files has", "groups of files have"),
           copies.nodesDown());
     }
     int narrow = repair.narrowGroups(blobs);
     if (narrow > 0) {
       System.out.printf(
           Locale.ROOT,
-          "Problem: %d groups have their copies in too few of the zones of cluster.json. Restart the blob nodes whose zone has changed, keep a controller running, and check again.%n",
-          narrow);
+          "Problem: %s copies in too few of the zones of cluster.json. Restart the blob nodes whose zone has changed, keep a controller running, and check again.%n",
+          count(narrow, "group of files has", "groups of files have"));
     }
     return copies.shortGroups() == 0 && narrow == 0;
   }
@@ -92,10 +94,10 @@ final class CheckCommand implements Callable<Integer> {
     TableCheck.Report tables = new TableCheck(catalog, store, lakes).checkAll();
     System.out.printf(
         Locale.ROOT,
-        "Tables: %,d, with %,d files and %,d stored rows.%n",
+        "Tables: %,d, with %s and %s.%n",
         tables.tables(),
-        tables.files(),
-        tables.rows());
+        count(tables.files(), "file"),
+        count(tables.rows(), "stored row"));
     tables.problems().forEach(problem -> System.out.println("Problem: " + problem));
     return tables.problems().isEmpty();
   }

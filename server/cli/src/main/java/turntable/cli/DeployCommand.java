@@ -1,5 +1,7 @@
 package turntable.cli;
 
+import static turntable.controlapi.Plural.count;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,8 +43,10 @@ final class DeployCommand implements Callable<Integer> {
     ZoneLosses.warnings(cluster).forEach(warning -> System.err.println("turntable: " + warning));
     Path haproxy = out.resolve("haproxy.cfg");
     System.out.printf(
-        "Wrote %d machines' directories in %s%s.%n",
-        machines.size(), out.resolve("machines"), Files.exists(haproxy) ? ", and " + haproxy : "");
+        "Wrote the directories of %s in %s%s.%n",
+        count(machines.size(), "machine"),
+        out.resolve("machines"),
+        Files.exists(haproxy) ? ", and " + haproxy : "");
     return 0;
   }
 }

@@ -12,6 +12,7 @@ final class DownCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     where.cluster().down(System.out::println);
+    System.out.println("This machine's nodes are down.");
     return 0;
   }
 }

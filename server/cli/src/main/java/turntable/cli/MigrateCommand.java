@@ -20,6 +20,7 @@ import turntable.cli.migrate.DryRun;
 import turntable.client.Endpoint;
 import turntable.client.Move;
 import turntable.client.Progress;
+import turntable.controlapi.Plural;
 
 @Command(
     name = "migrate",
@@ -104,13 +105,16 @@ final class MigrateCommand implements Callable<Integer> {
                 + status.id());
     System.out.printf(
         Locale.ROOT,
-        "Migration %d is %s: it moved %,d, and %,d of its %,d %s in place. %s%n",
+        "Migration %d is %s: %s. %s%n",
         status.id(),
         status.state(),
-        flipped,
-        status.moved(),
-        status.total(),
-        status.total() == 1 ? "table is" : "tables are",
+        status.total() == 0 && flipped == 0
+            ? "it moved no table"
+            : "it moved %,d, and %,d of its %s in place"
+                .formatted(
+                    flipped,
+                    status.moved(),
+                    Plural.count(status.total(), "table is", "tables are")),
         status.note());
     if (Set.of("paused", "halted").contains(status.state())) {
       System.out.println("Go on with --resume, or move its tables back with --undo.");

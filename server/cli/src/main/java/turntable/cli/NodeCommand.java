@@ -69,6 +69,10 @@ final class NodeCommand {
       MemberStop.check(cluster, node, System.out::println);
     }
     cluster.stop(List.of(node), _ -> true, Duration.ofSeconds(seconds), System.out::println);
+    System.out.println(
+        cluster.nodes().contains(node)
+            ? name + " is down."
+            : name + " belongs on " + node.machine() + ". Stop it there.");
     return 0;
   }
 
@@ -80,6 +84,7 @@ final class NodeCommand {
       throws IOException {
     LocalCluster cluster = where.cluster();
     cluster.cutShort(cluster.description().node(name));
+    System.out.println(name + " has no replaced process left on this machine.");
     return 0;
   }
 

@@ -1,5 +1,7 @@
 package turntable.cli;
 
+import static turntable.controlapi.Plural.count;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,8 +97,8 @@ final class RestoreCommand implements Callable<Integer> {
     }
     System.out.printf(
         Locale.ROOT,
-        "Restored %,d tables as of %s, at position %d. Start them with: turntable up --dir %s%n",
-        backup.info().tables(),
+        "Restored %s as of %s, at position %d. Start the cluster with: turntable up --dir %s%n",
+        count(backup.info().tables(), "table"),
         backup.info().takenAt(),
         backup.info().position(),
         directory.root());

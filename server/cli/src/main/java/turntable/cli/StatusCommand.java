@@ -1,5 +1,7 @@
 package turntable.cli;
 
+import static turntable.controlapi.Plural.count;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -130,8 +132,8 @@ final class StatusCommand implements Callable<Integer> {
               : "The catalog is at position "
                   + catalog.position()
                   + " with "
-                  + catalog.tables()
-                  + " tables.");
+                  + count(catalog.tables(), "table")
+                  + ".");
     }
     return 0;
   }

@@ -1,5 +1,7 @@
 package turntable.cli;
 
+import static turntable.controlapi.Plural.count;
+
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -28,8 +30,11 @@ final class SubscriptionCommand {
         boolean same = table.getBoolean("same");
         different += same ? 0 : 1;
         System.out.printf(
-            "%-9s %s: %,d rows on the source, %,d here%n",
-            same ? "same" : "DIFFERENT", table.getString(1), table.getLong(2), table.getLong(3));
+            "%-9s %s: %s on the source, %,d here%n",
+            same ? "same" : "DIFFERENT",
+            table.getString(1),
+            count(table.getLong(2), "row"),
+            table.getLong(3));
       }
       return different == 0 ? 0 : 1;
     }
@@ -65,8 +70,8 @@ final class SubscriptionCommand {
       ResultSet done = call.executeQuery();
       done.next();
       System.out.printf(
-          "Cut over in %,d ms, with %,d sequences. Send the clients here now.%n",
-          done.getLong("pause_ms"), done.getLong("sequences"));
+          "Cut over in %,d ms, with %s. Send the clients here now.%n",
+          done.getLong("pause_ms"), count(done.getLong("sequences"), "sequence"));
       return 0;
     }
   }

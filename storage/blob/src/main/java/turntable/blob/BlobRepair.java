@@ -16,8 +16,6 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.net.Address;
@@ -53,7 +51,6 @@ public final class BlobRepair {
     }
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(BlobRepair.class);
   private static final Duration WAIT = Duration.ofSeconds(10);
   private static final Duration SCRUB_WAIT = Duration.ofMinutes(30);
 
@@ -403,8 +400,11 @@ public final class BlobRepair {
     change(found, node);
   }
 
-  /** Moves a node's groups away, over the next rounds. The node may be dead. */
-  public void remove(String name) {
+  /**
+   * Moves a node's groups away, over the next rounds. The node may be dead. False if it was leaving
+   * already.
+   */
+  public boolean remove(String name) {
     PlacementEntry.Found found = entry.require();
     Placement.Node node =
         found
@@ -413,7 +413,7 @@ public final class BlobRepair {
             .orElseThrow(() ->
                 new IllegalArgumentException("no blob node named \"" + name + "\" holds data"));
     if (node.leaving()) {
-      return;
+      return false;
     }
     long staying =
         found.placement().nodes().stream()
@@ -428,6 +428,7 @@ public final class BlobRepair {
               + " blob nodes; add another first");
     }
     change(found, new Placement.Node(name, node.zone(), node.address(), true));
+    return true;
   }
 
   /**
@@ -468,6 +469,5 @@ public final class BlobRepair {
       throw new BlobException(
           BlobException.Reason.UNAVAILABLE, "the placement changed meanwhile; try again");
     }
-    LOG.info("Blob node {} is being {}", node.name(), node.leaving() ? "removed" : "added");
   }
 }

@@ -66,7 +66,9 @@ class BlobFaultsTest {
               Stream.concat(old.nodes().stream(), Stream.of(spare)).toList()));
       assertThat(cluster.turntable("blob", "add", "blob-4").output()).contains("start it first");
       cluster.turntable("node", "start", "blob-4").checked();
-      cluster.turntable("blob", "add", "blob-4").checked();
+      assertThat(cluster.turntable("blob", "add", "blob-4").checked())
+          .contains("blob-4 has its share.")
+          .doesNotContain("INFO");
       cluster.turntable("blob", "remove", "blob-1").checked();
       load(connection);
 

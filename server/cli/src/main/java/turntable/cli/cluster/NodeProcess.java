@@ -1,6 +1,7 @@
 package turntable.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static turntable.controlapi.Plural.count;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -231,9 +232,7 @@ public final class NodeProcess {
     if (relayed.getAsLong() > 0) {
       node.keepOnlyRelays();
       for (long clients = relayed.getAsLong(); clients > 0; clients = relayed.getAsLong()) {
-        note.say(
-            Stage.RELAYING,
-            clients + (clients == 1 ? " client" : " clients") + " with TLS to disconnect");
+        note.say(Stage.RELAYING, count(clients, "client") + " with TLS to disconnect");
         LockSupport.parkNanos(LOOK_EVERY.toNanos());
       }
     }

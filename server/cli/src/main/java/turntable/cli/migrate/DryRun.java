@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import picocli.CommandLine.Mixin;
 import turntable.catalog.api.Engine;
 import turntable.client.Endpoint;
+import turntable.controlapi.Plural;
 import turntable.controlapi.TableName;
 import turntable.controlapi.TablePattern;
 
@@ -105,11 +106,11 @@ public final class DryRun {
     String reason = table.getString("reason");
     return String.format(
         Locale.ROOT,
-        "%s: %s; %d of %d statements passed%s%s",
+        "%s: %s; %,d of %s passed%s%s",
         shownName(table, database),
         table.getString("verdict"),
         table.getLong("shapes_passed"),
-        table.getLong("shapes_seen"),
+        Plural.count(table.getLong("shapes_seen"), "statement"),
         since == null ? "" : ", seen since " + since,
         reason == null ? "" : "%n    %s".formatted(reason));
   }

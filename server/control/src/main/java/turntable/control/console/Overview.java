@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Plural;
 
 /** The front page's sections that come from SQL. */
 record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
@@ -76,8 +77,7 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
       }
       long errors = (long) page.rows().getFirst().number("_errors");
       String alarm =
-          errors
-              + (errors == 1 ? " adopted table has" : " adopted tables have")
+          Plural.count(errors, "adopted table has", "adopted tables have")
               + " an error. The list of adopted tables says why.";
       return new Parts(
           Html.alarms("lake", errors == 0 ? Stream.empty() : Stream.of(alarm)),

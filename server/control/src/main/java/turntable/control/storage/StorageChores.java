@@ -85,7 +85,11 @@ public final class StorageChores implements AutoCloseable {
     if (LostNodes.needSpares(nodesDown, report.nodes())) {
       spares.replace(givenUp);
     } else {
-      givenUp.forEach(repair::remove);
+      for (String node : givenUp) {
+        if (repair.remove(node)) {
+          LOG.info("Blob node {} is being removed", node);
+        }
+      }
     }
     return report;
   }

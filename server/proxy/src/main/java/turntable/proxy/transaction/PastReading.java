@@ -1,6 +1,7 @@
 package turntable.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
+import static turntable.controlapi.Plural.count;
 
 import java.lang.ref.SoftReference;
 import java.time.Instant;
@@ -182,7 +183,7 @@ public final class PastReading {
       throw unreadable(
           SqlState.SNAPSHOT_TOO_OLD,
           time,
-          "is past the retention of " + retention.minutes() + " minutes");
+          "is past the retention of " + count(retention.minutes(), "minute"));
     }
   }
 

@@ -413,7 +413,7 @@ class MigrationTest {
         .contains(
             "1 drifted, 2 passed, 1 skipped",
             "public.payments: held back by this write",
-            "public.other_1: ready; 1 of 1 statements passed, seen since",
+            "public.other_1: ready; 1 of 1 statement passed, seen since",
             "public.other_4: ready; 1 of 1",
             "Held back: 1.");
     assertThat(dryRun.status()).isOne();

@@ -113,7 +113,8 @@ class UnevenRestartsTest {
                   .putNull("http_port"));
       directory.describe(ClusterDirectory.JSON.treeToValue(description, ClusterDescription.class));
       cluster.turntable("up", "--detach").checked();
-      cluster.turntable("catalog", "add", "catalog-4").checked();
+      assertThat(cluster.turntable("catalog", "add", "catalog-4").checked())
+          .contains("catalog-4 is a member");
       assertThat(cluster.node("catalog-4").get("up").asBoolean()).isTrue();
     }
   }
