@@ -67,6 +67,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Describing a table in a lake](decisions/lake-snapshots.md)
 - [Adopting a table in place](decisions/adoption.md)
 - [Large tables: probes, pruning, holds and decoded columns](decisions/large-tables.md)
+- [Barrier views](decisions/barrier-views.md)
 - [What a partition is](decisions/partitions.md)
 - [Passing a busy row on](decisions/passing-rows-on.md)
 - [Payments through flips](decisions/payments-through-flips.md)

@@ -31,10 +31,21 @@ DROP DATABASE second;
 SELECT * FROM only_here;
 INSERT INTO in_both DEFAULT VALUES RETURNING id;
 SELECT to_regtype('kind'), (SELECT count(*) FROM pg_class WHERE relname = 'only_here');
+ALTER DATABASE second SET statement_timeout = '90s';
+ALTER DATABASE second SET app.tenant TO 'north';
+ALTER DATABASE second SET statement_timeout = 'soon';
+ALTER DATABASE nowhere SET statement_timeout = 0;
+SHOW statement_timeout;
 ALTER DATABASE second RENAME TO renamed;
+SELECT setrole, unnest(setconfig) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE datname = 'renamed' ORDER BY 2;
+\connect renamed
+SELECT setting, source, current_setting('app.tenant') FROM pg_settings WHERE name = 'statement_timeout';
+ALTER DATABASE renamed RESET ALL;
+\connect :home
 SELECT datname FROM pg_database WHERE datname IN ('second', 'renamed');
 \connect renamed
 SELECT * FROM v;
+SHOW statement_timeout;
 \connect :home
 DROP DATABASE renamed WITH (FORCE);
 DROP DATABASE renamed;

@@ -148,7 +148,8 @@ public enum SqlState {
   RAISE_EXCEPTION("P0001"),
   NO_DATA_FOUND("P0002"),
   TOO_MANY_ROWS("P0003"),
-  ASSERT_FAILURE("P0004");
+  ASSERT_FAILURE("P0004"),
+  INVALID_TABLESAMPLE_ARGUMENT("2202H");
 
   private final String code;
 

@@ -1,5 +1,6 @@
 package turntable.metadata;
 
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -49,6 +50,12 @@ public final class DatabaseRights {
     return entries.database() == Entries.FIRST_DATABASE
         ? entries.byName(ENTRY)
         : entries.byId(entries.database());
+  }
+
+  /** What ALTER DATABASE has set for the sessions of these entries' database. */
+  public static Map<String, String> settings(Entries entries) {
+    Item holder = holder(entries);
+    return holder == null ? Map.of() : ((StoredObject.Schema) holder.object()).allSettings();
   }
 
   /** A holder for a read of the past. Only its name and its rights are today's. */

@@ -108,6 +108,23 @@ class RealSparkTest {
         });
   }
 
+  /** This is how a barrier view is read. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM @ WHERE 100 / (id - 5) > 0 ORDER BY id",
+        "SELECT id FROM payments WHERE id IN (SELECT id FROM @ WHERE 100 / (id - 5) > 0) ORDER BY id",
+        "SELECT count(*) FROM payments p JOIN @ ON p.id = 10 / (v.id - 5)",
+        "SELECT id FROM @ ORDER BY id LIMIT 2 OFFSET 1",
+        "SELECT id FROM @ ORDER BY id LIMIT 2 OFFSET 0",
+        "SELECT id FROM @ WHERE id = 1 OFFSET 0"
+      })
+  void noConditionPassesOffsetZero(String query) {
+    String view =
+        "(SELECT * FROM payments WHERE id + 1 IN (SELECT id FROM payments WHERE id <> 6) OFFSET 0) v";
+    check(Warehouse.standard(), query.replace("@", view), Case.ZONES.getFirst());
+  }
+
   /** Text that no rewrite made safe still means the same to both. */
   @ParameterizedTest
   @ValueSource(

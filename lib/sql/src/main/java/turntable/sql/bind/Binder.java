@@ -41,9 +41,12 @@ public final class Binder {
   }
 
   private static BoundStatement pruned(BoundStatement statement) {
+    Program<Plan> program =
+        statement.dependencies().stream().anyMatch(Barriers::isOne)
+            ? statement.program().map(Barriers::withLeakproofInside)
+            : statement.program();
     return statement.with(
-        UnreadColumns.computedIn(statement.program())
-            .map(query -> OuterJoins.reduce(Folding.prune(query))),
+        UnreadColumns.computedIn(program).map(query -> OuterJoins.reduce(Folding.prune(query))),
         statement.parameters());
   }
 

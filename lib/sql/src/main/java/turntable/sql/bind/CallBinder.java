@@ -123,6 +123,9 @@ final class CallBinder {
         return field.value();
       }
     }
+    if (JsonRecords.populatesOne(name)) {
+      return JsonRecords.populated(name, arguments, binding);
+    }
     if (name.equals("pg_typeof")
         && arguments.size() == 1
         && (arguments.getFirst().type().named() != null

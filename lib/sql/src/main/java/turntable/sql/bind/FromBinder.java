@@ -203,9 +203,11 @@ final class FromBinder {
   }
 
   static Plan viewQuery(Relation view, Binding binding) {
-    return binding
-        .slots()
-        .insideView(view, () -> QueryBinder.bind(queryOf(view), Scope.root(binding)));
+    Plan rows =
+        binding
+            .slots()
+            .insideView(view, () -> QueryBinder.bind(queryOf(view), Scope.root(binding)));
+    return Barriers.isOne(view) ? Barriers.around(rows) : rows;
   }
 
   static Query queryOf(Relation view) {

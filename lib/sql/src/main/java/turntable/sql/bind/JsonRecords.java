@@ -30,6 +30,51 @@ final class JsonRecords {
         && NAMES.contains(CallBinder.name(call));
   }
 
+  static boolean populatesOne(String function) {
+    return function.equals("json_populate_record") || function.equals("jsonb_populate_record");
+  }
+
+  static boolean populatesSet(String function) {
+    return function.equals("json_populate_recordset")
+        || function.equals("jsonb_populate_recordset");
+  }
+
+  static Expr populated(String function, List<Expr> arguments, Binding binding) {
+    SqlType json = jsonOf(function, arguments, binding);
+    return CallBinder.apply(
+        binding, JsonRecordFunctions.populating(arguments.getFirst().type(), json), arguments);
+  }
+
+  static Plan populatedRows(String function, List<Expr> arguments, Binding binding) {
+    jsonOf(function, arguments, binding);
+    Plan objects =
+        SetFunctions.scan(
+            "pg_" + function.replace("populate", "to"), arguments.subList(1, 2), binding);
+    Expr object = new Expr.Reference(objects.output().getFirst());
+    Expr row = populated(function, List.of(arguments.getFirst(), object), binding);
+    return binding.project(objects, List.of(new Field(function, row)));
+  }
+
+  /** The type of JSON that a call takes, once its arguments are found to suit. */
+  private static SqlType jsonOf(String function, List<Expr> arguments, Binding binding) {
+    SqlType json = SqlType.of(function.startsWith("jsonb") ? TypeKind.JSONB : TypeKind.JSON);
+    if (arguments.size() != 2
+        || Coercions.attempt(binding, arguments.getLast(), json, Casts.Context.IMPLICIT) == null) {
+      throw arguments.size() == 3
+          ? SqlException.unsupported("the third argument of " + function)
+          : new SqlException(
+              SqlState.UNDEFINED_FUNCTION, "function " + function + " does not take these types");
+    }
+    SqlType base = arguments.getFirst().type();
+    if (base.array() || !(base.named() instanceof NamedType.Row)) {
+      throw base.kind() == TypeKind.RECORD && !base.array()
+          ? SqlException.unsupported(function + " on a record of no composite or row type")
+          : new SqlException(
+              SqlState.DATATYPE_MISMATCH, "first argument of " + function + " must be a row type");
+    }
+    return json;
+  }
+
   static SqlException needsDefinitions() {
     return new SqlException(
         SqlState.SYNTAX_ERROR,

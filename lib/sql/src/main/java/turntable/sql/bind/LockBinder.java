@@ -191,6 +191,9 @@ final class LockBinder {
     }
     unmatched.remove(visibleName(table));
     WriteTarget target = target(table);
+    if (target.barrier().isPresent()) {
+      throw SqlException.unsupported("locking rows through a barrier view");
+    }
     target.need(Access.Privilege.SELECT);
     target.need(Access.Privilege.UPDATE);
     List<Query.Locking> clauses = clausesOf(visibleName(table));

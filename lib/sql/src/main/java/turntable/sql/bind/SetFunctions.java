@@ -379,6 +379,12 @@ final class SetFunctions {
     if (routine != null) {
       return List.of(RoutineCalls.rows(routine, SelectList.label(expression), List.of(), binding));
     }
+    if (expression instanceof FunctionCall call
+        && JsonRecords.populatesSet(CallBinder.name(call))) {
+      CallBinder.rejectAggregateSyntax(call);
+      return List.of(
+          JsonRecords.populatedRows(CallBinder.name(call), scope.bind(call.arguments()), binding));
+    }
     if (!(expression instanceof FunctionCall call)
         || Functions.kind(CallBinder.name(call)) != Functions.Kind.TABLE) {
       return List.of(
@@ -436,6 +442,11 @@ final class SetFunctions {
   private static Plan numbered(Plan source, Binding binding) {
     if (source instanceof Plan.FunctionScan scan && scan.ordinality()) {
       return source;
+    }
+    if (source instanceof Plan.Project(Plan.FunctionScan scan, var values)) {
+      Plan rows = numbered(scan, binding);
+      List<Plan.Assignment> number = Plans.passOn(List.of(rows.output().getLast()));
+      return new Plan.Project(rows, Stream.concat(values.stream(), number.stream()).toList());
     }
     Column number = binding.column("ordinality", SqlType.INT8);
     if (source instanceof Plan.FunctionScan scan) {

@@ -63,6 +63,8 @@ final class UpdateBinder {
     }
     scope = level.with(rows.ranges());
     matches = scope.filter(rows.plan(), where);
+    target.requireDiscreet(
+        where != null && matches instanceof Plan.Filter own ? own.condition() : Exprs.TRUE, old);
     if (lockingSubquery != null) {
       lockingSubquery.requireJoinByKey(
           matches instanceof Plan.Filter filter ? filter.condition() : Exprs.FALSE, old);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -84,6 +85,24 @@ final class ViewRows {
 
   Relation table() {
     return inner == null ? source : inner.table();
+  }
+
+  /** The innermost barrier view, whether it is this one or lies under it. */
+  @Nullable Relation barrier() {
+    Relation below = inner == null ? null : inner.barrier();
+    return below != null ? below : Barriers.isOne(view) ? view : null;
+  }
+
+  /** The conditions of the views above {@link #barrier}, which anyone may have written. */
+  List<Expr> conditionsAboveBarrier(List<Column> row) {
+    if (inner == null || inner.barrier() == null) {
+      return List.of();
+    }
+    List<Expr> all = over(row).conditions();
+    return Stream.concat(
+            binding.slots().insideView(view, () -> inner.conditionsAboveBarrier(row)).stream(),
+            Stream.ofNullable(select.where() == null ? null : all.getLast()))
+        .toList();
   }
 
   /** The partition that is written, whether it is this view or lies under it. */

@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -136,6 +138,21 @@ final class WriteTarget {
                         + partition.view().name()
                         + "\" violates partition constraint",
                     SqlType.TEXT)));
+  }
+
+  /** The barrier view that is written through, if one is. */
+  Optional<Relation> barrier() {
+    return Optional.ofNullable(through).map(ViewRows::barrier);
+  }
+
+  /** Refuses a condition that could disclose a row which such a view hides. */
+  void requireDiscreet(Expr condition, OldRow row) {
+    barrier()
+        .ifPresent(barrier ->
+            Stream.concat(
+                    requireNonNull(through).conditionsAboveBarrier(row.columns()).stream(),
+                    Stream.of(condition))
+                .forEach(each -> Barriers.requireLeakproof(each, row.columns(), barrier)));
   }
 
   /** A test that fails the statement if the view that is written hides this row. */

@@ -1,5 +1,7 @@
 package turntable.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -14,6 +16,7 @@ import turntable.sql.type.Json.Fields;
 import turntable.sql.type.Json.Items;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.RowShape;
+import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -73,6 +76,52 @@ public final class JsonRecordFunctions {
                 environment));
   }
 
+  /** {@code json_populate_record}: a row, with the fields that an object has in their places. */
+  public static ScalarFunction populating(SqlType row, SqlType json) {
+    List<SqlType> parameters = List.of(row, json);
+    return new ScalarFunction(
+        "JSON into " + Types.oid(row),
+        parameters,
+        row,
+        ScalarFunction.Volatility.SESSION,
+        false,
+        ScalarFunction.Intrinsic.NONE,
+        (ScalarFunction.ProxyBody)
+            (values, environment) ->
+                values[1] == null
+                    ? values[0]
+                    : populate(
+                        (RowValue) values[0],
+                        (NamedType.Row) requireNonNull(row.named()),
+                        fields(
+                            JsonFunctions.json(new Arguments(values, parameters, environment), 1)),
+                        environment));
+  }
+
+  private static RowValue populate(
+      @Nullable RowValue base, NamedType.Row row, Fields object, Environment environment) {
+    RowShape shape = RowShape.of(row, environment);
+    @Nullable Object[] values = new Object[shape.size()];
+    for (int i = 0; i < values.length; i++) {
+      Json given = object.get(shape.names().get(i));
+      SqlType type = shape.types().get(i);
+      Object old = base == null || i >= base.size() ? null : base.get(i);
+      if (given == null && base != null) {
+        values[i] = old;
+      } else if (given instanceof Fields inner
+          && !type.array()
+          && type.named() instanceof NamedType.Row nested) {
+        values[i] = populate((RowValue) old, nested, inner, environment);
+      } else {
+        values[i] =
+            environment
+                .service(RowShape.Finder.class)
+                .read(literal(given, type, environment), type);
+      }
+    }
+    return new RowValue(shape.names(), shape.types(), values);
+  }
+
   private static @Nullable String literal(
       @Nullable Json json, SqlType type, Environment environment) {
     if (json == null || json.equals(Json.Literal.NULL)) {
@@ -95,10 +144,14 @@ public final class JsonRecordFunctions {
   }
 
   private static String object(Json json) {
-    if (!(json instanceof Fields)) {
+    return fields(json).text();
+  }
+
+  private static Fields fields(Json json) {
+    if (!(json instanceof Fields object)) {
       throw Errors.invalid("cannot make a record from a JSON " + json.typeName());
     }
-    return json.text();
+    return object;
   }
 
   private static @Nullable String field(Arguments a, Function<Json, @Nullable String> text) {

@@ -66,6 +66,7 @@ final class Library {
     Statistics.register(registry);
     ListAggregates.register(registry);
     Quoting.register(registry);
+    Sampling.register(registry);
     CatalogFunctions.register(registry);
     SessionFunction.register(registry);
     new RegexFunctions().register(registry);

@@ -1,5 +1,7 @@
 package turntable.sql.function;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,17 @@ final class Quoting {
           "%(?:%|(?:([0-9]{1,9})\\$)?(-*)(?:([0-9]{1,9})|(\\*)(?:([0-9]{1,9})\\$)?)?(.?))",
           Pattern.DOTALL);
 
+  private static final Pattern NAME_PART =
+      Pattern.compile(
+          "\\G[ \\t\\n\\r\\f]*+(?:\"((?:[^\"]++|\"\")++)\"|([A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+))[ \\t\\n\\r\\f]*+(\\.)?");
+
   private static final int STEPS_PER_SPECIFIER = 100;
 
   private Quoting() {}
 
   static void register(Registry r) {
     r.add("quote_ident(text): text", a -> Identifiers.quote(a.text(0)));
+    r.add("parse_ident(text; bool): text[]", a -> nameParts(a.text(0), a.count() < 2 || a.bool(1)));
     r.showing(
         "quote_literal(any): text",
         a -> a.isNull(0) ? null : literal(TextFunctions.castToText(a, 0)));
@@ -31,6 +38,24 @@ final class Quoting {
         "quote_nullable(any): text",
         a -> a.isNull(0) ? "NULL" : literal(TextFunctions.castToText(a, 0)));
     r.showing("format(text; any...): text", a -> a.isNull(0) ? null : format(a));
+  }
+
+  /** Unless {@code strict}, anything may follow the last part. */
+  private static List<String> nameParts(String text, boolean strict) {
+    List<String> parts = new ArrayList<>();
+    Effort effort = new Effort();
+    for (Matcher part = NAME_PART.matcher(text); part.find(); ) {
+      effort.add(STEPS_PER_SPECIFIER);
+      String quoted = part.group(1);
+      parts.add(quoted != null ? quoted.replace("\"\"", "\"") : Texts.lower(part.group(2)));
+      if (part.group(3) == null) {
+        if (strict && part.end() < text.length()) {
+          break;
+        }
+        return parts;
+      }
+    }
+    throw Errors.invalid("string is not a valid identifier: \"" + text + '"');
   }
 
   private static String literal(String text) {

@@ -85,7 +85,11 @@ final class AlterParser {
     if (kind == ObjectKind.SEQUENCE && !in.at("owner") && !in.at("set")) {
       return new Alter(kind, name, ifExists, sequence(in));
     }
-    if (kind != ObjectKind.TABLE && kind != ObjectKind.MATERIALIZED_VIEW && !in.at("owner")) {
+    boolean ofOptions = kind == ObjectKind.VIEW && (in.at("set", "(") || in.at("reset", "("));
+    if (kind != ObjectKind.TABLE
+        && kind != ObjectKind.MATERIALIZED_VIEW
+        && !in.at("owner")
+        && !ofOptions) {
       throw other(in, "ALTER " + kind);
     }
     return new Alter(kind, name, ifExists, in.list(AlterParser::alteration));

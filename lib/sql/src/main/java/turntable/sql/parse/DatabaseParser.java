@@ -36,13 +36,17 @@ final class DatabaseParser {
     return new SchemaChange.DropDatabase(name, ifExists, force);
   }
 
-  static SchemaChange alter(Tokens in) {
+  static Statement alter(Tokens in) {
     String name = in.name();
     if (in.accept("rename", "to")) {
       return new SchemaChange.AlterDatabase(name, new SchemaChange.RenameTo(in.name()));
     }
     if (in.accept("owner", "to")) {
       return new SchemaChange.AlterDatabase(name, new SchemaChange.SetOwner(in.role()));
+    }
+    if (in.at("reset") || (in.at("set") && !in.at("set", "tablespace"))) {
+      return AlterParser.setting(
+          in, (setting, values) -> new SchemaChange.AlterDatabaseSetting(name, setting, values));
     }
     throw AlterParser.other(in, "ALTER DATABASE");
   }

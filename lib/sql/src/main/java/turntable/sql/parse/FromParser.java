@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.function.Sampling;
 import turntable.sql.plan.Plan.JoinKind;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
@@ -78,8 +81,43 @@ final class FromParser {
       throw in.unexpected();
     }
     Named table = new Named(relation(in), alias(in));
-    in.refuse("TABLESAMPLE", "tablesample");
-    return table;
+    return in.accept("tablesample") ? sampled(table, in) : table;
+  }
+
+  /** Both methods draw for each row, which is one of the samples that SYSTEM may give. */
+  private static FromItem sampled(Named table, Tokens in) {
+    int at = in.position();
+    String method = in.name();
+    List<Expression> arguments = in.parenthesizedList(ExpressionParser::expression);
+    in.refuse("TABLESAMPLE with REPEATABLE", "repeatable");
+    if (!method.equals("bernoulli") && !method.equals("system")) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "tablesample method " + method + " does not exist");
+    }
+    if (arguments.size() != 1) {
+      throw new SqlException(
+          SqlState.INVALID_TABLESAMPLE_ARGUMENT,
+          "tablesample method " + method + " requires 1 argument, not " + arguments.size());
+    }
+    Expression drawn =
+        new Expression.Infix(
+            "<",
+            Expression.FunctionCall.of("random", List.of(), at),
+            Expression.FunctionCall.of(Sampling.SHARE, arguments, at),
+            at);
+    Query.Select rows =
+        new Query.Select(
+            false,
+            List.of(),
+            List.of(new Query.Item(new Expression.Star(List.of(), at), null)),
+            List.of(new Named(table.name(), null)),
+            drawn,
+            List.of(),
+            false,
+            null,
+            List.of());
+    Alias alias = table.alias() != null ? table.alias() : new Alias(table.name().name(), List.of());
+    return new Derived(Query.of(rows), false, alias, null);
   }
 
   private static Expression listedFunction(Tokens in) {

@@ -177,11 +177,11 @@ final class SchemaParser {
   private static CreateView view(Tokens in, boolean orReplace, boolean temporary) {
     QualifiedName name = in.qualifiedName();
     List<String> columns = in.columnNames();
-    in.refuse("a view option", "with");
+    var options = TableParser.storageOptions(in);
     in.expect("as");
     Sourced<Query> query = in.sourced(QueryParser::query);
     in.refuse("WITH CHECK OPTION", "with");
-    return new CreateView(name, orReplace, temporary, columns, query);
+    return new CreateView(name, orReplace, temporary, columns, options, query);
   }
 
   private static CreateIndex index(Tokens in, boolean unique) {

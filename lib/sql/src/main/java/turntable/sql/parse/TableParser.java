@@ -118,7 +118,7 @@ final class TableParser {
     return new TableHeader(name, temporary, unlogged, ifNotExists, storage, onCommit);
   }
 
-  private static List<Option> storageOptions(Tokens in) {
+  static List<Option> storageOptions(Tokens in) {
     return in.accept("with") ? in.parenthesizedList(TableParser::storageOption) : List.of();
   }
 

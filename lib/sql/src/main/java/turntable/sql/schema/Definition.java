@@ -107,6 +107,7 @@ public sealed interface Definition {
    * @param keys a partition's own names for its table's constraints. They are given to the binder,
    *     and never stored.
    * @param beforeCollations true if it was made before columns had collations, and otherwise null
+   * @param barrier the option security_barrier, if it is set
    */
   record View(
       StoredTree query,
@@ -115,8 +116,33 @@ public sealed interface Definition {
       List<Dependency> dependencies,
       @Since(3) @Nullable Partition partition,
       @Since(4) List<Key> keys,
-      @Since(8) @Nullable Boolean beforeCollations)
+      @Since(8) @Nullable Boolean beforeCollations,
+      @Since(9) @Nullable Barrier barrier)
       implements Definition {
+    /** {@code written} is the value as it was spelled. */
+    public record Barrier(boolean on, String written) {}
+
+    public View(
+        StoredTree query,
+        List<String> olderPath,
+        List<TableColumn> columns,
+        List<Dependency> dependencies,
+        @Nullable Partition partition,
+        List<Key> keys,
+        @Nullable Boolean beforeCollations) {
+      this(query, olderPath, columns, dependencies, partition, keys, beforeCollations, null);
+    }
+
+    /** Whether no code of its readers may see the rows that it hides. */
+    public boolean isBarrier() {
+      return barrier != null && barrier.on();
+    }
+
+    public View withBarrier(@Nullable Barrier changed) {
+      return new View(
+          query, olderPath, columns, dependencies, partition, keys, beforeCollations, changed);
+    }
+
     public View(
         StoredTree query,
         List<TableColumn> columns,
@@ -126,15 +152,18 @@ public sealed interface Definition {
     }
 
     public View withKeys(List<Key> named) {
-      return new View(query, olderPath, columns, dependencies, partition, named, beforeCollations);
+      return new View(
+          query, olderPath, columns, dependencies, partition, named, beforeCollations, barrier);
     }
 
     public View withColumns(List<TableColumn> changed) {
-      return new View(query, olderPath, changed, dependencies, partition, keys, beforeCollations);
+      return new View(
+          query, olderPath, changed, dependencies, partition, keys, beforeCollations, barrier);
     }
 
     public View withQuery(StoredTree changed, List<Dependency> read) {
-      return new View(changed, olderPath, columns, read, partition, keys, beforeCollations);
+      return new View(
+          changed, olderPath, columns, read, partition, keys, beforeCollations, barrier);
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.codec.Since;
@@ -22,30 +23,46 @@ public sealed interface StoredObject {
       @Nullable String comment,
       @Since(9) List<Extension> extensions,
       @Since(9) List<Access.Default> defaults,
-      @Since(9) List<EventTrigger> eventTriggers)
+      @Since(9) List<EventTrigger> eventTriggers,
+      @Since(9) @Nullable Map<String, String> settings)
       implements StoredObject {
     public Schema(Access access, @Nullable String comment) {
-      this(access, comment, List.of(), List.of(), List.of());
+      this(access, comment, List.of(), List.of(), List.of(), null);
+    }
+
+    public Schema withSettings(Map<String, String> changed) {
+      return new Schema(
+          access,
+          comment,
+          extensions,
+          defaults,
+          eventTriggers,
+          changed.isEmpty() ? null : new TreeMap<>(changed));
+    }
+
+    /** Those of ALTER DATABASE. The component is null if there is none. */
+    public Map<String, String> allSettings() {
+      return settings == null ? Map.of() : settings;
     }
 
     public Schema withEventTriggers(List<EventTrigger> changed) {
-      return new Schema(access, comment, extensions, defaults, changed);
+      return new Schema(access, comment, extensions, defaults, changed, settings);
     }
 
     public Schema with(Access changed) {
-      return new Schema(changed, comment, extensions, defaults, eventTriggers);
+      return new Schema(changed, comment, extensions, defaults, eventTriggers, settings);
     }
 
     public Schema withComment(@Nullable String changed) {
-      return new Schema(access, changed, extensions, defaults, eventTriggers);
+      return new Schema(access, changed, extensions, defaults, eventTriggers, settings);
     }
 
     public Schema withExtensions(List<Extension> changed) {
-      return new Schema(access, comment, changed, defaults, eventTriggers);
+      return new Schema(access, comment, changed, defaults, eventTriggers, settings);
     }
 
     public Schema withDefaults(List<Access.Default> changed) {
-      return new Schema(access, comment, extensions, changed, eventTriggers);
+      return new Schema(access, comment, extensions, changed, eventTriggers, settings);
     }
 
     public static Schema standardPublic(long owner) {

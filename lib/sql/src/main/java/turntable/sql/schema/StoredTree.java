@@ -12,6 +12,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.function.Sampling;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.syntax.Expression;
@@ -42,6 +44,11 @@ public record StoredTree(byte[] bytes) {
   }
 
   private static StoredTree encoding(Object syntax) {
+    // Its text would come back with a function that PostgreSQL lacks.
+    if (Nodes.all(Expression.FunctionCall.class, syntax)
+        .anyMatch(call -> call.name().name().equals(Sampling.SHARE))) {
+      throw SqlException.unsupported("TABLESAMPLE in a stored definition");
+    }
     return new StoredTree(TreeFormat.encode(syntax));
   }
 

@@ -110,6 +110,10 @@ public sealed interface SchemaChange extends Statement {
 
   record DropDatabase(String name, boolean ifExists, boolean force) implements SchemaChange {}
 
+  /** No values reset the setting, and no name resets all. */
+  record AlterDatabaseSetting(String name, @Nullable String setting, List<String> values)
+      implements SchemaChange {}
+
   /** A rename, or a change of owner. */
   record AlterDatabase(String name, Alteration alteration) implements SchemaChange {}
 
@@ -157,6 +161,7 @@ public sealed interface SchemaChange extends Statement {
       boolean orReplace,
       boolean temporary,
       List<String> columns,
+      List<Statement.Option> options,
       Sourced<Query> query)
       implements SchemaChange {}
 

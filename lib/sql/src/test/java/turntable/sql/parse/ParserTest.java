@@ -93,7 +93,7 @@ class ParserTest {
         "CREATE TABLE t (a int) PARTITION BY HASH (a)",
         "CREATE POLICY p ON t USING (true)",
         "COPY t FROM '/tmp/f'",
-        "SELECT * FROM t TABLESAMPLE system (1)",
+        "SELECT * FROM t TABLESAMPLE system (1) REPEATABLE (1)",
         "PREPARE TRANSACTION 'x'"
       })
   void whatPostgresHasAndWeLackIsNotASyntaxError(String text) {

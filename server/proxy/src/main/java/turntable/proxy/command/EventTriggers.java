@@ -68,6 +68,7 @@ record EventTriggers(Session session) {
     return switch (change) {
       case SchemaChange.CreateDatabase _,
           SchemaChange.AlterDatabase _,
+          SchemaChange.AlterDatabaseSetting _,
           SchemaChange.DropDatabase _,
           SchemaChange.OfEventTriggers _,
           SchemaChange.Reindex _ ->

@@ -32,6 +32,7 @@ import turntable.proxy.ddl.table.PartitionUpkeep;
 import turntable.proxy.ddl.table.Partitions;
 import turntable.proxy.ddl.table.Targets;
 import turntable.proxy.ddl.type.UserTypes;
+import turntable.proxy.ddl.view.Views;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
@@ -256,6 +257,8 @@ final class Alterations {
         new ForeignKeys(editor).retime(item, retime);
       }
       case SchemaChange.SetTriggers set -> new TriggerChanges(editor).set(item, set, only);
+      case ChangeStorage change when item.kind() == Entry.Kind.VIEW && item.partition() == null ->
+          new Views(editor).changeOptions(item, change);
       case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
       case SetRowSecurity set -> setRowSecurity(Editor.ofKind(item, Entry.Kind.TABLE), set);
       case SchemaChange.SetReplicaIdentity set ->

@@ -113,6 +113,10 @@ public final class SchemaChanges {
         new Databases(editor).drop(drop);
         yield "DROP DATABASE";
       }
+      case SchemaChange.AlterDatabaseSetting alter -> {
+        new Databases(editor).alterSetting(alter);
+        yield "ALTER DATABASE";
+      }
       case SchemaChange.AlterDatabase alter -> {
         new Databases(editor).alter(alter);
         yield "ALTER DATABASE";

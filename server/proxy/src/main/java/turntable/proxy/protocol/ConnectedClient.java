@@ -15,6 +15,11 @@ record ConnectedClient(Connection connection) implements Client {
   }
 
   @Override
+  public boolean cameToEndpoint() {
+    return connection.line().toEndpoint();
+  }
+
+  @Override
   public long received() {
     return connection.received();
   }

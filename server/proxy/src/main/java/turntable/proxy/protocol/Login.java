@@ -150,7 +150,7 @@ public final class Login {
     }
   }
 
-  private record Admitted(Item role, Database database) {}
+  private record Admitted(Item role, Database database, Map<String, String> settings) {}
 
   private Admitted authenticate(
       Connection connection, Map<String, String> startup, Deadline deadline) {
@@ -169,7 +169,7 @@ public final class Login {
     String database = asked == null || asked.isEmpty() ? user : asked;
     long id = DatabaseRights.idOf(database, services.settings().database(), entries);
     DatabaseRights.requireEntry(requireNonNull(role), entries.in(id), database);
-    return new Admitted(role, new Database(id, database));
+    return new Admitted(role, new Database(id, database), DatabaseRights.settings(entries.in(id)));
   }
 
   private void begin(Connection connection, Admitted admitted, Map<String, String> startup) {
@@ -187,7 +187,8 @@ public final class Login {
             random.nextInt(),
             role,
             admitted.database(),
-            StartupSettings.of(role, startup, services.settings().maxConnections()));
+            StartupSettings.of(
+                role, admitted.settings(), startup, services.settings().maxConnections()));
     services.sessions().add(session, role);
     converse(
         new Resident(session, named, connection),

@@ -8,6 +8,11 @@ import turntable.sql.SqlException;
 public interface Client extends Mailbox.Reader {
   InetSocketAddress address();
 
+  /** Whether it connected to the port that a machine's proxies share. */
+  default boolean cameToEndpoint() {
+    return false;
+  }
+
   /** True while another proxy, which has offered the session to this one, may still serve it. */
   default boolean isAwaited() {
     return false;

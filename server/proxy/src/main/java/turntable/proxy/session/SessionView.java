@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.plan.Scope;
+import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.Forecast;
 import turntable.proxy.spi.SessionInfo;
@@ -63,6 +65,19 @@ public final class SessionView implements SessionInfo {
   @Override
   public int processId() {
     return session.processId();
+  }
+
+  @Override
+  public InetSocketAddress clientAddress() {
+    return session.client().address();
+  }
+
+  @Override
+  public InetSocketAddress serverAddress() {
+    ProxySettings proxy = session.services().settings();
+    return new InetSocketAddress(
+        proxy.self().address().host(),
+        session.client().cameToEndpoint() ? proxy.endpointPort() : proxy.sqlPort());
   }
 
   @Override

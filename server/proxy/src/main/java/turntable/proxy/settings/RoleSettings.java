@@ -7,7 +7,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 
-/** ALTER ROLE ... SET and RESET. Values are stored as written, and read again at each login. */
+/**
+ * SET and RESET for a role or a database. Values are stored as written, and read again at each
+ * login.
+ */
 public final class RoleSettings {
   private static final Set<String> UNSUPPORTED =
       Set.of(
@@ -48,7 +51,7 @@ public final class RoleSettings {
     if (value == null) {
       settings.remove(key);
     } else if (UNSUPPORTED.contains(key)) {
-      throw SqlException.unsupported("ALTER ROLE SET " + key);
+      throw SqlException.unsupported("a stored default for " + key);
     } else {
       Settings.check(key, value);
       settings.put(key, value);

@@ -8,7 +8,7 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
-/** The settings that a session starts with: its role's, then those in its start-up message. */
+/** The settings that a session starts with: its database's, its role's, then its client's. */
 public final class StartupSettings {
   private static final Pattern WORD = Pattern.compile("(?s)(?:[^\\s\\\\]++|\\\\.?+)++");
 
@@ -23,9 +23,11 @@ public final class StartupSettings {
     this.role = role;
   }
 
-  public static Settings of(Item role, Map<String, String> startup, int maxConnections) {
+  public static Settings of(
+      Item role, Map<String, String> ofDatabase, Map<String, String> startup, int maxConnections) {
     StartupSettings start = new StartupSettings(role);
-    role.role().settings().forEach(start::takeFromRole);
+    ofDatabase.forEach((name, value) -> start.takeStored(name, value, "database"));
+    role.role().settings().forEach((name, value) -> start.takeStored(name, value, "user"));
     start.readOptions(startup.getOrDefault("options", ""));
     startup.forEach((name, value) -> {
       switch (name) {
@@ -44,9 +46,9 @@ public final class StartupSettings {
     return new Settings(start.values, start.sources);
   }
 
-  private void takeFromRole(String name, String value) {
+  private void takeStored(String name, String value, String source) {
     try {
-      put(name, Settings.check(name, value), "user");
+      put(name, Settings.check(name, value), source);
     } catch (SqlException refused) {
       // Earlier releases stored some values that are out of bounds. They must not lock the role
       // out.

@@ -1,5 +1,6 @@
 package turntable.proxy.spi;
 
+import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -45,6 +46,11 @@ public interface SessionInfo {
   List<CursorInfo> cursors();
 
   int processId();
+
+  InetSocketAddress clientAddress();
+
+  /** The proxy's address among the nodes, with the port that the client connected to. */
+  InetSocketAddress serverAddress();
 
   String exportSnapshot();
 

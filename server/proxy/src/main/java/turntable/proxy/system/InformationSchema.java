@@ -53,6 +53,14 @@ final class InformationSchema {
 
   static void register(BiConsumer<String, Contents<?>> add) {
     add.accept(
+        "character_sets",
+        new Contents<>(Contents.FEW, _ -> Stream.of("UTF8"))
+            .with("character_set_name form_of_use", name -> name)
+            .constant("character_repertoire", "UCS")
+            .database("default_collate_catalog")
+            .constant("default_collate_schema", "pg_catalog")
+            .constant("default_collate_name", "ucs_basic"));
+    add.accept(
         "schemata",
         new Contents<>(Contents.PER_SCHEMA, InformationSchema::schemas)
             .database("catalog_name")

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.DatabaseRights;
+import turntable.metadata.Entries;
 import turntable.metadata.Rights;
 import turntable.proxy.settings.Kind;
 import turntable.proxy.settings.Settings;
@@ -72,9 +73,10 @@ final class ServerCatalogs {
             .constant("passwd", "********"));
     add.accept(
         "pg_db_role_setting",
-        new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> configuration(r) != null))
-            .with("setrole", RoleInfo::id)
-            .with("setconfig", ServerCatalogs::configuration));
+        new Contents<>(Contents.FEW, ServerCatalogs::storedSettings)
+            .with("setdatabase", StoredSettings::database)
+            .with("setrole", StoredSettings::role)
+            .with("setconfig", stored -> listed(stored.values())));
     add.accept(
         "pg_auth_members",
         new Contents<>(
@@ -192,7 +194,23 @@ final class ServerCatalogs {
   }
 
   private static @Nullable List<String> configuration(RoleInfo role) {
-    Map<String, String> settings = role.role().settings();
+    return listed(role.role().settings());
+  }
+
+  private record StoredSettings(long database, long role, Map<String, String> values) {}
+
+  private static Stream<StoredSettings> storedSettings(Seek seek) {
+    Entries entries = seek.directory().entries();
+    return Stream.concat(
+            DatabaseInfo.all(seek.directory())
+                .map(each ->
+                    new StoredSettings(
+                        each.oid(), 0, DatabaseRights.settings(entries.in(each.id())))),
+            roles(seek).map(each -> new StoredSettings(0, each.id(), each.role().settings())))
+        .filter(stored -> !stored.values().isEmpty());
+  }
+
+  private static @Nullable List<String> listed(Map<String, String> settings) {
     return settings.isEmpty()
         ? null
         : settings.entrySet().stream()

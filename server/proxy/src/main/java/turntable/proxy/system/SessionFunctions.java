@@ -2,6 +2,7 @@ package turntable.proxy.system;
 
 import static java.util.Objects.requireNonNull;
 
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -50,6 +51,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       }
       case EXPORT_SNAPSHOT -> session.exportSnapshot();
       case BACKEND_PID -> Long.valueOf(session.processId());
+      case CLIENT_ADDRESS -> inet(session.clientAddress(), a);
+      case CLIENT_PORT -> Long.valueOf(session.clientAddress().getPort());
+      case SERVER_ADDRESS -> inet(session.serverAddress(), a);
+      case SERVER_PORT -> Long.valueOf(session.serverAddress().getPort());
       case CANCEL_BACKEND -> session.signal(a.int4(0), false);
       case TERMINATE_BACKEND -> session.signal(a.int4(0), true);
       case RESET_STATISTICS -> {
@@ -287,5 +292,12 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
 
   private SequenceFunctions sequences(Arguments a) {
     return new SequenceFunctions(directory, a.environment().service(SessionSequences.class));
+  }
+
+  private static @Nullable Object inet(InetSocketAddress socket, Arguments a) {
+    return socket.isUnresolved()
+        ? null
+        : Types.codec(SqlType.of(TypeKind.INET))
+            .fromText(socket.getAddress().getHostAddress().split("%", 2)[0], a.environment());
   }
 }

@@ -128,7 +128,7 @@ final class LoneSession implements AutoCloseable {
             0,
             role,
             new Database(Entries.FIRST_DATABASE, "test"),
-            StartupSettings.of(role, Map.of(), 1));
+            StartupSettings.of(role, Map.of(), Map.of(), 1));
     session.arrive("");
   }
 

@@ -24,6 +24,8 @@ final class Sessions {
           // These two drop the sort under a LIMIT when the select list above has a subquery.
           "PushProjectionThroughLimitAndOffset",
           "EliminateSorts",
+          // Lets conditions into a barrier view. ZeroOffsets does what is needed of it.
+          "EliminateOffsets",
           // Breaks some unions of limited queries.
           "RemoveRedundantAliases",
           // These two lose the outer columns of a subquery in the select list above a union.
@@ -86,6 +88,7 @@ final class Sessions {
             .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new BoundedBroadcasts.Hook());
               hooks.injectColumnar(_ -> new StableSorts.Hook());
+              hooks.injectPlannerStrategy(_ -> new ZeroOffsets());
               hooks.injectResolutionRule(_ -> new DropNullLimits());
               hooks.injectOptimizerRule(_ -> new DateBounds());
               hooks.injectPreCBORule(_ -> new InferHarmlessFilters());

@@ -2,6 +2,7 @@ package turntable.proxy.ddl.access;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
@@ -11,6 +12,8 @@ import turntable.metadata.Item;
 import turntable.net.Deadline;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.plan.Scope;
+import turntable.proxy.settings.RoleSettings;
+import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionInfo.DatabaseUse;
 import turntable.sql.SqlException;
@@ -30,6 +33,10 @@ public final class Databases {
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
   private static final Duration POLL = Duration.ofMillis(100);
+
+  /** The cluster version from which a database may have settings. */
+  private static final int SETTINGS_SINCE = 7;
+
   private static final String EMPTY_TEMPLATE = "template0";
 
   private final Editor editor;
@@ -165,6 +172,29 @@ public final class Databases {
         .forEach(editor::drop);
     contents.forEach(editor::drop);
     schemas.forEach(editor::drop);
+  }
+
+  public void alterSetting(SchemaChange.AlterDatabaseSetting alter) {
+    Item database;
+    if (alter.name().equals(session.firstDatabase())) {
+      editor.rights().requireAdministrator("change this database");
+      database = new Grants(editor).firstDatabase();
+    } else {
+      database = owned(alter.name());
+    }
+    // Migrations and admission look for these among the roles' settings only.
+    if (alter.setting() != null
+        && Set.of(Settings.ENGINE, Settings.PRIORITY).contains(Settings.keyOf(alter.setting()))) {
+      throw SqlException.unsupported("ALTER DATABASE SET " + alter.setting());
+    }
+    StoredObject.Schema stored = (StoredObject.Schema) database.object();
+    Map<String, String> settings =
+        RoleSettings.altered(
+            stored.allSettings(), alter.setting(), alter.values(), editor.rights().administrator());
+    if (!settings.isEmpty()) {
+      editor.workspace().requireVersion(SETTINGS_SINCE, "ALTER DATABASE SET");
+    }
+    editor.replace(database, stored.withSettings(settings));
   }
 
   public void alter(SchemaChange.AlterDatabase alter) {

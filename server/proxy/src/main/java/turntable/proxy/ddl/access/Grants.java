@@ -237,6 +237,11 @@ public final class Grants {
         DatabaseRights.holder(editor.entries()), this::newFirstDatabase);
   }
 
+  Item firstDatabase() {
+    return Objects.requireNonNullElseGet(
+        editor.entries().byName(DatabaseRights.ENTRY), this::newFirstDatabase);
+  }
+
   private Item newFirstDatabase() {
     return editor.create(
         DatabaseRights.ENTRY,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange;
@@ -31,7 +32,7 @@ public final class StorageOptions {
   private static final int ANY = Integer.MAX_VALUE;
   private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)(e[-+]?\\d+)?");
   private static final Pattern INTEGER = Pattern.compile("[-+]?(\\d+|0x[0-9a-f]+)");
-  private static final Pattern FLAG =
+  static final Pattern FLAG =
       Pattern.compile("t|tr|tru|true|y|ye|yes|on|1|f|fa|fal|fals|false|n|no|of|off|0");
 
   private static final Map<String, Predicate<String>> OF_TABLE_ALONE =
@@ -150,7 +151,7 @@ public final class StorageOptions {
                 option, BY_INDEX_METHOD.getOrDefault(index.method(), Map.of()).get(option.name())));
   }
 
-  private static void requireDistinct(List<Statement.Option> stated) {
+  static void requireDistinct(List<Statement.Option> stated) {
     Set<String> seen = new HashSet<>();
     for (Statement.Option option : stated) {
       if (!seen.add(option.name())) {
@@ -169,7 +170,7 @@ public final class StorageOptions {
             : ofTable(name, partitioned));
   }
 
-  private static String checked(Statement.Option option, @Nullable Predicate<String> allows) {
+  static String checked(Statement.Option option, @Nullable Predicate<String> allows) {
     String name = option.name();
     String value = option.valueOrTrue();
     if (allows == null) {
@@ -183,6 +184,9 @@ public final class StorageOptions {
 
   /** Those that PostgreSQL has in {@code pg_class.reloptions}. */
   public static List<String> shown(StoredObject.Rel rel) {
+    if (rel.definition() instanceof Definition.View view && view.barrier() != null) {
+      return List.of(ViewOptions.BARRIER + "=" + view.barrier().written());
+    }
     return rel.storageOptions().stream()
         .filter(option -> {
           String[] parts = option.split("=", 2);

@@ -258,7 +258,8 @@ public final class Rebase {
             all.merge(Schema::comment),
             all.merge(Schema::extensions),
             all.merge(Schema::defaults),
-            all.merge(Schema::eventTriggers));
+            all.merge(Schema::eventTriggers),
+            all.merge(Schema::settings));
       }
       case Rel rel -> {
         Versions<Rel> all = new Versions<>((Rel) base, rel, (Rel) theirs);

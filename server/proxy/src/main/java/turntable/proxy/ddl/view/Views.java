@@ -14,6 +14,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.UsedTypes;
+import turntable.proxy.ddl.option.ViewOptions;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -27,7 +28,9 @@ import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.CreateView;
+import turntable.sql.syntax.Statement;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.TypeKind;
 
@@ -113,7 +116,8 @@ public final class Views {
     Item schema =
         editor.schemaFor(
             create.name(), create.temporary() || read(query).anyMatch(editor::isTemporary));
-    Definition.View view = define(create.query().tree(), query, create.columns());
+    Definition.View view =
+        withOptions(define(create.query().tree(), query, create.columns()), create.options());
     view.columns().stream()
         .filter(column ->
             column.type().kind() == TypeKind.VOID
@@ -126,6 +130,27 @@ public final class Views {
     } else {
       replace(Editor.ofKind(old, Entry.Kind.VIEW), view, query);
     }
+  }
+
+  private Definition.View withOptions(Definition.View view, List<Statement.Option> options) {
+    Definition.View changed = ViewOptions.set(view, options);
+    if (!options.isEmpty()) {
+      editor.workspace().requireVersion(ViewOptions.SINCE_VERSION, ViewOptions.BARRIER);
+    }
+    return changed;
+  }
+
+  public void changeOptions(Item item, SchemaChange.ChangeStorage change) {
+    editor.rights().requireOwner(item);
+    editor.workspace().lock(item);
+    Definition.View view = (Definition.View) item.rel().definition();
+    editor.replace(
+        item,
+        item.rel()
+            .with(
+                change.set()
+                    ? withOptions(view, change.options())
+                    : ViewOptions.reset(view, change.options())));
   }
 
   public BoundStatement bind(Query tree) {
