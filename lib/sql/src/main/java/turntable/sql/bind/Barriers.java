@@ -1,10 +1,10 @@
 package turntable.sql.bind;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import turntable.sql.SqlException;
 import turntable.sql.function.ComparisonCast;
 import turntable.sql.function.ScalarFunction;
@@ -12,11 +12,12 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.PlanningTime;
 import turntable.sql.plan.Plans;
-import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * Views with {@code security_barrier}. Such a view is read under {@code OFFSET 0}, which no engine
@@ -26,6 +27,8 @@ import turntable.sql.type.SqlType;
 final class Barriers {
   /** Known by its identity. Where that is lost, a condition merely stays outside. */
   private static final Expr FENCE = new Expr.Constant(0L, SqlType.INT8);
+
+  private static final Pattern PLAIN_INSTANT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[-+:. TZ\\d]*");
 
   private Barriers() {}
 
@@ -37,41 +40,54 @@ final class Barriers {
     return new Plan.Limit(view, null, FENCE, List.of());
   }
 
-  /** Whether no value of a column can make it fail, or reach code that a user wrote. */
+  /** Whether no row can make it fail, or reach code that a user wrote. */
   static boolean isLeakproof(Expr term) {
     return !Exprs.any(
         term,
-        node ->
-            Exprs.subquery(node) != null
-                || (node instanceof Expr.Call call && mayLeak(call.function(), call)));
+        node -> Exprs.subquery(node) != null || (node instanceof Expr.Call call && mayLeak(call)));
   }
 
-  private static boolean mayLeak(ScalarFunction function, Expr call) {
+  private static boolean mayLeak(Expr.Call call) {
+    ScalarFunction function = call.function();
     return function.runsEveryTime()
         || function.body() instanceof ScalarFunction.ProxyBody
-        || !(function.isTotal()
-            || function.name().equals(ComparisonCast.NAME)
-            || Exprs.freeColumns(call).isEmpty());
+        || !(neverFails(call) || failsBeforeAnyRow(call));
   }
 
-  /** A write finds its rows in the table itself, with the view's conditions beside its own. */
-  static void requireLeakproof(Expr condition, List<Column> row, Relation barrier) {
-    for (Expr term : Exprs.conjuncts(condition)) {
-      if (!isLeakproof(term)
-          && (!Collections.disjoint(Exprs.freeColumns(term), row)
-              || Exprs.any(term, Barriers::callsUsersCode))) {
-        throw SqlException.unsupported(
-                "a write through barrier view \""
-                    + barrier.name()
-                    + "\" whose condition does more than compare columns")
-            .with('H', "Find the rows' keys with a query, and write by those.");
-      }
-    }
+  /** Arithmetic is left out even on {@code numeric}, since a reader can make it overflow. */
+  private static boolean neverFails(Expr.Call call) {
+    ScalarFunction function = call.function();
+    return switch (call.arguments().size()) {
+      case 0 -> function.volatility() == ScalarFunction.Volatility.STABLE;
+      case 1 ->
+          function.isTotal() || function.name().equals(ComparisonCast.NAME) || isPlainInstant(call);
+      default -> false;
+    };
   }
 
-  private static boolean callsUsersCode(Expr node) {
-    return node instanceof Expr.Call call
-        && (call.function().hasEffect() || call.function().body() instanceof RoutineCall);
+  /** Binding has read such a literal already, and no time zone takes it out of range. */
+  private static boolean isPlainInstant(Expr.Call call) {
+    return call.function().parameters().equals(List.of(SqlType.UNKNOWN))
+        && call.type().kind() == TypeKind.TIMESTAMPTZ
+        && call.arguments().getFirst() instanceof Expr.Constant(String text, _)
+        && PLAIN_INSTANT.matcher(text).matches();
+  }
+
+  /** Any other constant is worked out when a row needs it, so its failure would tell of the row. */
+  private static boolean failsBeforeAnyRow(Expr constant) {
+    return !Exprs.any(
+        constant,
+        node ->
+            node instanceof Expr.Reference
+                || (node instanceof Expr.Call call && !PlanningTime.computes(call.function())));
+  }
+
+  static SqlException writeThatMayLeak(Relation barrier) {
+    return SqlException.unsupported(
+            "a write through barrier view \""
+                + barrier.name()
+                + "\" that does more than compare its columns to find its rows")
+        .with('H', "Find the rows' keys with a query, and write by those.");
   }
 
   static Plan withLeakproofInside(Plan query) {

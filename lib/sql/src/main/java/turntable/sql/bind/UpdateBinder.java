@@ -64,7 +64,9 @@ final class UpdateBinder {
     scope = level.with(rows.ranges());
     matches = scope.filter(rows.plan(), where);
     target.requireDiscreet(
-        where != null && matches instanceof Plan.Filter own ? own.condition() : Exprs.TRUE, old);
+        where != null && matches instanceof Plan.Filter own ? own.condition() : Exprs.TRUE,
+        joins,
+        old);
     if (lockingSubquery != null) {
       lockingSubquery.requireJoinByKey(
           matches instanceof Plan.Filter filter ? filter.condition() : Exprs.FALSE, old);

@@ -145,14 +145,19 @@ final class WriteTarget {
     return Optional.ofNullable(through).map(ViewRows::barrier);
   }
 
-  /** Refuses a condition that could disclose a row which such a view hides. */
-  void requireDiscreet(Expr condition, OldRow row) {
-    barrier()
-        .ifPresent(barrier ->
-            Stream.concat(
-                    requireNonNull(through).conditionsAboveBarrier(row.columns()).stream(),
-                    Stream.of(condition))
-                .forEach(each -> Barriers.requireLeakproof(each, row.columns(), barrier)));
+  /**
+   * Refuses what could disclose a row that such a view hides. A write finds its rows in the table
+   * itself, so its conditions and joins may meet a row before the view's conditions do.
+   */
+  void requireDiscreet(Expr condition, boolean joins, OldRow row) {
+    Relation barrier = barrier().orElse(null);
+    if (barrier != null
+        && (joins
+            || !Barriers.isLeakproof(condition)
+            || !requireNonNull(through).conditionsAboveBarrier(row.columns()).stream()
+                .allMatch(Barriers::isLeakproof))) {
+      throw Barriers.writeThatMayLeak(barrier);
+    }
   }
 
   /** A test that fails the statement if the view that is written hides this row. */

@@ -15,6 +15,7 @@ import turntable.sql.syntax.FromItem.Derived;
 import turntable.sql.syntax.FromItem.FunctionRows;
 import turntable.sql.syntax.FromItem.Joined;
 import turntable.sql.syntax.FromItem.Named;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 
@@ -98,6 +99,12 @@ final class FromParser {
       throw new SqlException(
           SqlState.INVALID_TABLESAMPLE_ARGUMENT,
           "tablesample method " + method + " requires 1 argument, not " + arguments.size());
+    }
+    // It is worked out for each row, and among the table's own columns.
+    if (Nodes.all(Expression.class, arguments.getFirst())
+        .anyMatch(node ->
+            node instanceof Expression.ColumnName || node instanceof Expression.FunctionCall)) {
+      throw SqlException.unsupported("a name or a call in the percentage of TABLESAMPLE");
     }
     Expression drawn =
         new Expression.Infix(

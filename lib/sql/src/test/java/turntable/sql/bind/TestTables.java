@@ -1,15 +1,19 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
 
@@ -58,6 +62,26 @@ public final class TestTables implements Namespace {
             "public",
             name,
             new Definition.Table(columns, key, List.of(), List.of(), columns.size() + 1)));
+  }
+
+  /** Adds a barrier view with all the columns of {@code t}. */
+  TestTables withBarrier(String name, String query) {
+    var columns = ((Definition.Table) requireNonNull(tables.get("t")).definition()).columns();
+    Definition.View view =
+        new Definition.View(
+            StoredTree.of(
+                new Resolver(this, FixedZone.UTC, false)
+                    .query(Parser.parseQuery(query), false)
+                    .query()),
+            searchPath(),
+            columns,
+            List.of(),
+            null,
+            List.of(),
+            null,
+            new Definition.View.Barrier(true, "true"));
+    tables.put(name, new Relation(tables.size() + 1, "public", name, view));
+    return this;
   }
 
   @Override

@@ -94,6 +94,8 @@ class ParserTest {
         "CREATE POLICY p ON t USING (true)",
         "COPY t FROM '/tmp/f'",
         "SELECT * FROM t TABLESAMPLE system (1) REPEATABLE (1)",
+        "SELECT (SELECT count(*) FROM t TABLESAMPLE system (k)) FROM t",
+        "SELECT * FROM t TABLESAMPLE system (100 * random())",
         "PREPARE TRANSACTION 'x'"
       })
   void whatPostgresHasAndWeLackIsNotASyntaxError(String text) {
