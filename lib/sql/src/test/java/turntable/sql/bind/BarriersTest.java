@@ -44,7 +44,7 @@ class BarriersTest {
         "n + $1 > 0",
         "id = 1 / (current_date - current_date)",
         "CASE WHEN s > 'm' THEN to_number('x', '9') ELSE 1 END = 1",
-        "z > '294276-12-31 23:00'",
+        "z > '294246-12-31 23:00'",
         "z < now() + interval '1000000 years'",
         "1 / (current_date - current_date) = 1"
       })

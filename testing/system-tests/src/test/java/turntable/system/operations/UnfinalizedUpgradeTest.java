@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,13 @@ import turntable.system.transactions.Client;
 @ToleratesPauses
 class UnfinalizedUpgradeTest {
   private static final Pattern DIVISION = Pattern.compile("division=(\\w+)");
+
+  private static final List<String> NEW_DEFINITIONS =
+      List.of(
+          "CREATE VIEW hiding WITH (security_barrier) AS TABLE t",
+          "CREATE VIEW parts AS SELECT parse_ident(v::text) FROM t",
+          "CREATE VIEW sets AS TABLE information_schema.character_sets",
+          "CREATE TABLE visits (who inet DEFAULT inet_client_addr())");
 
   /** Notes the divisions that a node is sent. */
   private record Noting(Transport network, Set<String> divisions) implements Transport {
@@ -54,7 +62,7 @@ class UnfinalizedUpgradeTest {
   }
 
   @Test
-  void enginesGetTheNewDivisionOnlyOnceTheUpgradeIsFinalized(@TempDir Path root) throws Exception {
+  void whatIsNewIsSentAndStoredOnlyOnceTheUpgradeIsFinalized(@TempDir Path root) throws Exception {
     Set<String> sent = ConcurrentHashMap.newKeySet();
     try (EmbeddedCluster cluster =
             new EmbeddedCluster(
@@ -69,6 +77,9 @@ class UnfinalizedUpgradeTest {
       String query = "SELECT count(*) FROM t a JOIN t b USING (v) WHERE passes(a.v)";
       assertThat(client.must(query)).isEqualTo("1");
       assertThat(sent).containsExactly("SECOND");
+      for (String definition : NEW_DEFINITIONS) {
+        assertThat(client.run(definition)).as(definition).contains("0A000");
+      }
 
       new LocalCluster(cluster.directory())
           .withCatalog((_, catalog) ->
@@ -78,6 +89,7 @@ class UnfinalizedUpgradeTest {
       sent.clear();
       assertThat(client.must(query)).isEqualTo("1");
       assertThat(sent).containsExactly("THIRD");
+      NEW_DEFINITIONS.forEach(client::must);
     }
   }
 }

@@ -463,6 +463,7 @@ public final class Editor {
       workspace.requireVersion(
           ROW_TYPES_SINCE, "a cast to a composite or row type in a definition");
     }
+    rel.trees().forEach(tree -> NewerBuiltIns.requireKnownToAll(tree, workspace));
     return UsedTypes.recordedIn(rel, entries());
   }
 
