@@ -10,4 +10,8 @@
 
 The binder copies conditions that cannot fail below the offset, so a read by key is still one. A join's keys do not pass.
 
-A write's rows come from the table itself, with the view's conditions beside its own, and are tested again after a wait. So a write whose condition could fail on a hidden row is refused.
+A write's rows come from the table itself, with the view's conditions beside its own, and are tested again after a wait. So a write whose condition could fail on a hidden row is refused, and so is one with a join.
+
+**What failed.** The first rule also let `numeric` arithmetic pass, and any call that read no column. Running each statement with and without the hidden rows showed that both give a value away bit by bit: `amount * 1e131070 > 0` overflows, and `pan > '5' AND id = 1 / (current_date - current_date)` fails only when a row reaches the division. Now a call passes only if it cannot fail, or if the proxy works it out before any row is read.
+
+**Cost.** `at > now() - interval '7 days'` no longer prunes through a barrier. The proxy could compute such a bound first, and pass it as a parameter.
