@@ -87,3 +87,8 @@ Payments fell up to 21 s behind, with 23 cores idle in the first run, so they wa
 ## The runs that did not end
 
 The generator had stopped. Its lanes took a monitor that their own virtual threads also waited for, and the JVM passed it to one of those. A lane's tasks now run in a virtual thread too.
+
+## The questions after writes went in batches
+
+1. Where does the main job's time go at its full size now, and what rate does it hold through a move?
+2. How do the highest rates of reads and writes compare with PostgreSQL's on the same machine?
