@@ -104,6 +104,11 @@ final class BatchedRead extends BatchedStatement {
     return likely == null ? null : placeAt(likely).turn();
   }
 
+  @Override
+  boolean leadsACrowd() {
+    return slow != null && point != null && slow.isAwaited();
+  }
+
   private SlowReads.Place placeAt(Target at) {
     if (slow == null) {
       slow = desk.batches.links.slowReads(at.node()).arrive(session.share(), at.shipment().hash());

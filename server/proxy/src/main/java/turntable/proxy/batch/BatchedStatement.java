@@ -226,6 +226,11 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
     return null;
   }
 
+  /** Whether its engine has it, and its like wait for their turns. */
+  boolean leadsACrowd() {
+    return false;
+  }
+
   final long nanosAt(long now) {
     return now - startedAt;
   }

@@ -27,6 +27,12 @@ final class Round {
   /** The general path knows what to do about a catalog or a store that takes longer. */
   private static final long LONGEST_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Given back, a read that others queue behind would go to the end of their line. */
+  private static final long LONGEST_IN_A_CROWD_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A tick should find it slow before its place lapses, and lets the next one in. */
+  private static final long SLOW_NANOS = Exchange.SLICE_NANOS - Strand.TICK.toNanos();
+
   /** After this a statement is refused, while it would still have had time for its work. */
   private static final long LONGEST_QUEUED_NANOS = TimeLimits.MEMORY.toNanos();
 
@@ -301,8 +307,9 @@ final class Round {
     groups.removeIf(group -> {
       group
           .statements()
-          .removeIf(statement -> endsFor(statement, now, now - group.since() > LONGEST_NANOS));
-      if (now - group.since() > Exchange.SLICE_NANOS) {
+          .removeIf(
+              statement -> endsFor(statement, now, isOverdue(statement, now - group.since())));
+      if (now - group.since() > SLOW_NANOS) {
         group.statements().forEach(BatchedStatement::noteSlow);
       }
       return group.statements().isEmpty();
@@ -311,6 +318,10 @@ final class Round {
     if (!(exchanges.isEmpty() && commits.isEmpty() && queued.isEmpty() && groups.isEmpty())) {
       keepTicking();
     }
+  }
+
+  private static boolean isOverdue(BatchedStatement statement, long nanos) {
+    return nanos > LONGEST_NANOS && (nanos > LONGEST_IN_A_CROWD_NANOS || !statement.leadsACrowd());
   }
 
   /** Returns whether it has ended, now or before. */

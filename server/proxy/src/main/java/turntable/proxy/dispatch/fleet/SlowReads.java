@@ -76,6 +76,11 @@ public final class SlowReads {
     }
   }
 
+  private synchronized boolean hasWaiting(Kind kind) {
+    Line line = lines.get(kind);
+    return line != null && !line.waiting.isEmpty();
+  }
+
   private int placesOfALine() {
     return Math.max(LEAST_PLACES_OF_A_LINE, places / lines.size());
   }
@@ -130,6 +135,11 @@ public final class SlowReads {
 
     public boolean mustWait() {
       return turn != null && !turn.isDone();
+    }
+
+    /** Whether others wait in its line. */
+    public boolean isAwaited() {
+      return hasWaiting(kind);
     }
 
     /** For a read that has no thread to wait on. Null if it was let in at once. */
