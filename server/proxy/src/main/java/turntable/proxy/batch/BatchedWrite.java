@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Reply;
@@ -22,6 +23,7 @@ import turntable.proxy.dispatch.read.BatchLinks;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.proxy.planning.EarlyPremises;
 
 /**
  * One write by key on its way through a round. Once it has left, its session runs it again only
@@ -40,6 +42,9 @@ abstract sealed class BatchedWrite extends BatchedStatement implements Unsettled
 
   /** Null unless it has left before its own read point came. */
   private @Nullable ReadPoint assumed;
+
+  /** What the catalog must check in place of that read point. */
+  private List<EntryChange> premises = List.of();
 
   private @Nullable Member writer;
 
@@ -71,12 +76,9 @@ abstract sealed class BatchedWrite extends BatchedStatement implements Unsettled
   /** For its writer's reply that it had no effect. Returns whether nothing is left to undo. */
   abstract boolean closeUnused();
 
-  /**
-   * Goes by an earlier read point, if its table's writer should be open and no definition is likely
-   * to change meanwhile.
-   */
+  /** Goes by an earlier read point, if its table's writer should be open. */
   final boolean assumePoint() {
-    Request.Target target = Premises.areStill(entries) ? links.recentTarget(tableId) : null;
+    Request.Target target = links.recentTarget(tableId);
     ReadPoint earlier =
         target == null
             ? null
@@ -86,7 +88,16 @@ abstract sealed class BatchedWrite extends BatchedStatement implements Unsettled
         || !earlier.hasAsDefinedAt(tableId, choice.slots()[0].item.entry().definedAt())) {
       return false;
     }
+    // While definitions are changing, it must rest on its own alone, which takes longer to find.
+    Premises rested =
+        Premises.areStill(entries)
+            ? Premises.allOf(entries)
+            : EarlyPremises.of(plan(), entries, session);
+    if (rested == null) {
+      return false;
+    }
     assumed = earlier;
+    premises = rested.conditions();
     return true;
   }
 
@@ -137,10 +148,7 @@ abstract sealed class BatchedWrite extends BatchedStatement implements Unsettled
   }
 
   final WriteBatch.Table table() {
-    return new WriteBatch.Table(
-        choice.slots()[0].encoded,
-        target(),
-        assumed == null ? List.of() : Premises.allOf(entries).conditions());
+    return new WriteBatch.Table(choice.slots()[0].encoded, target(), premises);
   }
 
   /** The arguments are places in its batch. */

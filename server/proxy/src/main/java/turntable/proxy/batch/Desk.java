@@ -109,6 +109,7 @@ public final class Desk implements ClientRequest.Meanings {
   private long answeredAt = System.nanoTime();
   private long transactionArrivedAt = answeredAt;
   private long lastTransactionNanos;
+  private boolean isInStep;
   private Miss miss = Miss.SESSION;
   private @Nullable Lesson lesson;
   private @Nullable Begun begun;
@@ -271,10 +272,14 @@ public final class Desk implements ClientRequest.Meanings {
         if (choice != null) {
           BatchedStatement statement = statementOf(request, choice);
           lesson = null;
+          if (statement instanceof StagedWrite || transaction.writtenSteps() != null) {
+            beginStep(request);
+          }
           return statement;
         }
         if (request.last().control instanceof Statement.Commit
             && transaction.writtenSteps() != null) {
+          beginStep(request);
           commit(request);
           return null;
         }
@@ -287,6 +292,22 @@ public final class Desk implements ClientRequest.Meanings {
       entries = null;
     }
     return null;
+  }
+
+  /**
+   * Those who wait for its locks must be able to tell a slow proxy from a client that keeps them.
+   */
+  private void beginStep(ClientRequest request) {
+    budget.begin(request.arrivedAt);
+    budget.during(RetryBudget::resume);
+    isInStep = true;
+  }
+
+  private void endStep() {
+    if (isInStep) {
+      isInStep = false;
+      budget.close();
+    }
   }
 
   private BatchedStatement statementOf(ClientRequest request, Choice choice) {
@@ -503,6 +524,7 @@ public final class Desk implements ClientRequest.Meanings {
 
   private void reply(
       ClientRequest request, long nanos, BiConsumer<ClientRequest.Part, Replies> result) {
+    endStep();
     connection.drop(request.messages);
     if (request.isSimple) {
       statements.close("");
@@ -567,6 +589,7 @@ public final class Desk implements ClientRequest.Meanings {
 
   /** The session stays active, and its messages stay queued. */
   void leaveUnsettled(ClientRequest request, Miss reason, Unsettled what) {
+    endStep();
     left = new Left(request, reason, what);
     connection.giveBack();
   }
@@ -578,6 +601,7 @@ public final class Desk implements ClientRequest.Meanings {
     } else if (reason != Miss.NEW && reason != Miss.KIND && reason != Miss.DRIFT) {
       lesson = null;
     }
+    endStep();
     miss = reason;
     begun = state;
     session.takeBackArrival();

@@ -16,7 +16,7 @@ public final class EarlyPremises {
   private EarlyPremises() {}
 
   /** Null if the write may not run under these entries. A new foreign key changes both tables. */
-  static @Nullable Premises of(CachedPlan plan, Entries entries, Session session) {
+  public static @Nullable Premises of(CachedPlan plan, Entries entries, Session session) {
     if (!plan.scope().equals(session.scope())) {
       return null;
     }
