@@ -222,6 +222,10 @@ abstract sealed class BatchedWrite extends BatchedStatement implements Unsettled
   @Override
   final void giveBack(Miss reason, boolean refused) {
     if (isOut) {
+      if (reason == Miss.DEFINITIONS) {
+        // Only the general path can tell that a change was not to its own.
+        decision.odds.wasted();
+      }
       end();
       desk.leaveUnsettled(request, reason, this);
     } else {
