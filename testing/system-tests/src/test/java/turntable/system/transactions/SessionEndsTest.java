@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.catalog.protocol.Request;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
@@ -59,20 +61,24 @@ class SessionEndsTest {
     }
   }
 
-  @Test
-  void aSessionThatIsEndedDuringItsCommitIsNotToldThatNothingRan() throws SQLException {
-    try (Client admin = new Client(cluster.connect("proxy-2"), "ended");
-        Client payer = new Client(cluster.connect("proxy-1"), "ended")) {
+  /** A savepoint keeps the commit out of a batch, which waits for the outcome and tells it. */
+  @ParameterizedTest
+  @CsvSource({"alone, SAVEPOINT s, error 08007", "batched, SELECT 1, 0 rows"})
+  void aSessionThatIsEndedDuringItsCommitIsNotToldThatNothingRan(
+      String schema, String between, String answer) throws SQLException {
+    try (Client admin = new Client(cluster.connect("proxy-2"), schema);
+        Client payer = new Client(cluster.connect("proxy-1"), schema)) {
       admin.must("CREATE TABLE paid (n int)");
       String process =
-          payer.must("BEGIN", "INSERT INTO paid VALUES (1)", "SELECT pg_backend_pid()");
+          payer.must("BEGIN", "INSERT INTO paid VALUES (1)", between, "SELECT pg_backend_pid()");
       Tap.Trap sent = TAPS.get("proxy-1").holdRequest(Request.Submit.class::isInstance);
       CompletableFuture<String> commit = payer.start("COMMIT");
       sent.awaitSprung();
       admin.must("SELECT pg_terminate_backend(" + process + ")");
       sent.open();
-      assertThat(commit.join()).isEqualTo("error 08007");
+      assertThat(commit.join()).isEqualTo(answer);
       assertThat(admin.run("TABLE paid")).isEqualTo("1");
+      assertThat(payer.run("TABLE paid")).startsWith("error");
     }
   }
 
