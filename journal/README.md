@@ -97,6 +97,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Isolation, savepoints, earlier reads, scans and advisory locks in a piece](decisions/wider-pieces.md)
 - [Letting batches over two writers overlap](decisions/guest-links.md)
 - [Crowded lanes](decisions/crowded-lanes.md)
+- [What an untidy payment costs its lane and its proxy](decisions/lane-time.md)
 - [Leasing a sequence to its table's writer](decisions/leased-sequences.md)
 - [S3 behind the blob interface](decisions/s3-store.md)
 - [Sequences keep their value in the catalog](decisions/sequences-by-value.md)

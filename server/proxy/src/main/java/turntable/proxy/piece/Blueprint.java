@@ -33,11 +33,11 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Condition;
 import turntable.proxy.plan.Conditions;
 import turntable.proxy.plan.Shortcut;
+import turntable.proxy.plan.UnfoldedPlan;
 import turntable.proxy.planning.EarlyPremises;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.routine.AdvisoryStep;
 import turntable.proxy.routine.BareCall;
-import turntable.proxy.routine.CallSteps;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.routine.UnfoldedCall;
 import turntable.proxy.routine.UnfoldedWrite;
@@ -80,7 +80,7 @@ final class Blueprint {
   private final Map<Integer, Piece.KeyLock> locks = new HashMap<>(0);
 
   /** The calls of stored functions and the writes with triggers, by their first steps. */
-  private final NavigableMap<Integer, CallSteps> calls = new TreeMap<>();
+  private final NavigableMap<Integer, UnfoldedPlan> calls = new TreeMap<>();
 
   private Blueprint(
       List<Sent> statements,
@@ -148,7 +148,7 @@ final class Blueprint {
     Set<CachedPlan> all = new LinkedHashSet<>(plans);
     steps.stream().filter(step -> step.flow() != null).forEach(step -> all.add(step.plan()));
     Set<Long> ids = new LinkedHashSet<>(tableIds);
-    for (CallSteps call : calls.values()) {
+    for (UnfoldedPlan call : calls.values()) {
       all.addAll(call.consulted());
       ids.addAll(call.functionIds());
     }
@@ -157,7 +157,7 @@ final class Blueprint {
             List.copyOf(all), ids.stream().mapToLong(Long::longValue).toArray(), entries, session);
     return noted == null
             || (all.stream().allMatch(plan -> plan.sessionValues().calls().isEmpty())
-                && calls.values().stream().noneMatch(CallSteps::namesTypes))
+                && calls.values().stream().noneMatch(UnfoldedPlan::namesTypes))
         ? noted
         : Premises.allOf(entries);
   }
@@ -173,8 +173,8 @@ final class Blueprint {
     if (halt == null) {
       return failure;
     }
-    Map.Entry<Integer, CallSteps> call = requireNonNull(calls.floorEntry(halt.step()));
-    return call.getValue().errorAt(halt, call.getKey(), failure);
+    Map.Entry<Integer, UnfoldedPlan> call = requireNonNull(calls.floorEntry(halt.step()));
+    return call.getValue().wording().errorAt(halt, call.getKey(), failure);
   }
 
   List<Step> steps() {
@@ -239,13 +239,13 @@ final class Blueprint {
   }
 
   /** For a call or a write with triggers. {@code kind} is the same for all that unfold alike. */
-  private boolean addUnfolded(long kind, Supplier<@Nullable CallSteps> unfold, Call call) {
+  private boolean addUnfolded(long kind, Supplier<@Nullable UnfoldedPlan> unfold, Call call) {
     Courier courier = session.services().dispatcher().courier();
     if (!courier.isWorthTrying(kind)) {
       return false;
     }
-    CallSteps body = unfold.get();
-    List<CallSteps.Step> parts = body == null ? List.of() : body.steps();
+    UnfoldedPlan body = unfold.get();
+    List<UnfoldedPlan.Step> parts = body == null ? List.of() : body.steps();
     boolean suited =
         steps.size() + parts.size() <= OnePiece.MAX_STATEMENTS
             && parts.stream().anyMatch(part -> changesRows(part.plan()));
@@ -255,7 +255,7 @@ final class Blueprint {
     }
     int first = steps.size();
     calls.put(first, body);
-    for (CallSteps.Step part : parts) {
+    for (UnfoldedPlan.Step part : parts) {
       List<Boolean> binary = part.flow().use() == Flow.Use.ANSWER ? call.binary() : List.of();
       if (part.lock() != null) {
         lockAtNextStep(part.lock());

@@ -83,6 +83,7 @@ public final class CachedPlan {
   private volatile @Nullable PiecedPlan pieced;
   private volatile @Nullable CachedPlan inProxy;
   private volatile @Nullable CachedPlan withoutTriggers;
+  private volatile UnfoldedPlan.@Nullable Shared unfolded;
   private volatile @Nullable Set<Integer> lateParameters;
 
   /** Set before the plan is shared. */
@@ -352,6 +353,16 @@ public final class CachedPlan {
       withoutTriggers = plan = bind.get();
     }
     return plan;
+  }
+
+  /** The write and its triggers as steps, if they were last kept on an equal basis. */
+  public @Nullable UnfoldedPlan unfolded(Object basis) {
+    UnfoldedPlan.Shared kept = unfolded;
+    return kept != null && kept.basis().equals(basis) ? kept.plan() : null;
+  }
+
+  public void keepUnfolded(Object basis, UnfoldedPlan steps) {
+    unfolded = new UnfoldedPlan.Shared(basis, steps);
   }
 
   public PiecedPlan pieces(Division shared) {

@@ -13,36 +13,19 @@ import turntable.engineapi.Stage;
 import turntable.engineapi.Values;
 import turntable.metadata.Entries;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.UnfoldedPlan;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Trigger;
 
-/**
- * One call of a stored function, or one write with its triggers, as steps of a piece. They lead
- * only forward.
- */
+/** Gathers the steps of an {@link UnfoldedPlan}. They lead only forward. */
 public final class CallSteps {
   /**
    * About as many as share one deadline, which a slow cluster would miss with a round trip for
    * each. A longer transaction would hold up the short ones in its batch.
    */
   public static final int MAX_STEPS = 150;
-
-  /**
-   * One statement, or a stage of one.
-   *
-   * @param arguments what its variables hold when the call begins
-   * @param depth how many triggers it is inside
-   * @param repeats the index of an earlier stage of the same write, or -1
-   */
-  public record Step(
-      CachedPlan plan,
-      List<@Nullable Object> arguments,
-      Flow flow,
-      int depth,
-      int repeats,
-      Piece.@Nullable KeyLock lock) {}
 
   /**
    * Where a statement stands.
@@ -61,7 +44,11 @@ public final class CallSteps {
       @Nullable List<@Nullable Object> own,
       List<Flow.Into> into,
       Flow.Use use,
-      Site site) {}
+      Site site) {
+    List<@Nullable Object> arguments() {
+      return own != null ? own : valuesOf(inputs);
+    }
+  }
 
   /** {@code leads} has where it goes on, and where otherwise: each a step's index or an exit. */
   private record Node(
@@ -90,6 +77,7 @@ public final class CallSteps {
   private int drawnAhead;
 
   private boolean namesTypes;
+  private boolean personal;
 
   CallSteps(Entries entries) {
     this.entries = entries;
@@ -130,7 +118,10 @@ public final class CallSteps {
       if (isReachable()) {
         part.run();
       }
-    } catch (Slots.BeyondStepsException | SqlException _) {
+    } catch (Slots.BeyondStepsException _) {
+      giveUp();
+    } catch (SqlException _) {
+      notePersonal();
       giveUp();
     }
   }
@@ -195,6 +186,7 @@ public final class CallSteps {
 
   /** {@code error} is asked once the variables have the values with which the call got here. */
   void raise(Supplier<SqlException> error) {
+    notePersonal();
     errors.add(error);
     leadTo(guards > 0 ? Flow.GIVE_UP : Flow.GIVE_UP - errors.size());
   }
@@ -218,38 +210,48 @@ public final class CallSteps {
     namesTypes = true;
   }
 
-  /** Whether it rests on definitions that none of its plans has looked up, as for %TYPE. */
-  public boolean namesTypes() {
-    return namesTypes;
+  /** For steps that hold only for this session at this moment, or that need it for an error. */
+  void notePersonal() {
+    personal = true;
+  }
+
+  boolean isPersonal() {
+    return personal;
   }
 
   void noteConsulted(CachedPlan plan) {
     consulted.add(plan);
   }
 
-  /** The plans that it rests on, though they are not those of its steps. */
-  public List<CachedPlan> consulted() {
-    return consulted;
-  }
-
   void noteFunction(long id) {
     functionIds.add(id);
   }
 
-  /** Those of its triggers, which no plan names. */
-  public List<Long> functionIds() {
-    return functionIds;
+  UnfoldedPlan finish() {
+    return new UnfoldedPlan(steps(), consulted, functionIds, namesTypes, this::errorAt);
   }
 
-  public List<Step> steps() {
-    List<Step> steps = new ArrayList<>(nodes.size());
+  /** Unless it {@link #isPersonal}. The result keeps no session, entries or arguments alive. */
+  UnfoldedPlan finishForAll() {
+    List<String> places = nodes.stream().map(node -> node.work().site().place().get()).toList();
+    return new UnfoldedPlan(
+            steps(),
+            consulted,
+            functionIds,
+            namesTypes,
+            (halt, firstStep, failure) -> placed(failure, places.get(halt.step() - firstStep)))
+        .withArguments(List.of());
+  }
+
+  private List<UnfoldedPlan.Step> steps() {
+    List<UnfoldedPlan.Step> steps = new ArrayList<>(nodes.size());
     for (Node node : nodes) {
       int index = steps.size();
       Work work = node.work();
       steps.add(
-          new Step(
+          new UnfoldedPlan.Step(
               work.plan(),
-              work.own() != null ? work.own() : valuesOf(work.inputs()),
+              node.repeats() >= 0 ? List.of() : work.arguments(),
               new Flow(
                   index == 0 ? Values.encode(valuesOf(variables)) : null,
                   work.inputs().stream().map(this::numberOf).toList(),
@@ -278,11 +280,13 @@ public final class CallSteps {
     return values;
   }
 
-  /** What the interpreter would have thrown, where the writer stopped with {@code failure}. */
-  public SqlException errorAt(Flow.Halt halt, int firstStep, SqlException failure) {
+  private static SqlException placed(SqlException failure, String place) {
+    return place.isEmpty() ? failure : Raising.inContext(failure, place);
+  }
+
+  private SqlException errorAt(Flow.Halt halt, int firstStep, SqlException failure) {
     if (halt.exit() == 0) {
-      String place = nodes.get(halt.step() - firstStep).work().site().place().get();
-      return place.isEmpty() ? failure : Raising.inContext(failure, place);
+      return placed(failure, nodes.get(halt.step() - firstStep).work().site().place().get());
     }
     List<@Nullable Object> values = Values.decode(halt.variables());
     for (int i = 0; i < values.size(); i++) {

@@ -52,7 +52,9 @@ final class ExpectedRows {
   private int lengthOf(Expr array) {
     return switch (array) {
       case Expr.Constant(List<?> elements, _) -> elements.size();
-      case Expr.Parameter(int index, _) when arguments.get(index) instanceof List<?> elements ->
+      // Those beyond its arguments stand for values of the session.
+      case Expr.Parameter(int index, _)
+          when index < arguments.size() && arguments.get(index) instanceof List<?> elements ->
           elements.size();
       case Expr.Call call when call.type().array() && !call.arguments().isEmpty() ->
           call.arguments().getFirst().type().array()

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Flow;
 import turntable.metadata.Entries;
 import turntable.proxy.execution.NestedRows;
+import turntable.proxy.plan.UnfoldedPlan;
 import turntable.proxy.session.StatementContext;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Procedural;
@@ -39,7 +40,7 @@ public final class UnfoldedCall extends Unfolding {
   }
 
   /** Null if the function cannot run as steps. It may throw what the call would. */
-  public static @Nullable CallSteps of(
+  public static @Nullable UnfoldedPlan of(
       RoutineRunner routines, BareCall query, List<@Nullable Object> parameters, Entries entries) {
     Routine routine = query.routine().routine();
     if (!runsAsItsCaller(routine) || !query.routine().types().stream().allMatch(Slots::isPlain)) {
@@ -52,7 +53,7 @@ public final class UnfoldedCall extends Unfolding {
     }
     UnfoldedCall unfolding = new UnfoldedCall(routines, query, arguments, entries);
     unfolding.steps.attempt(unfolding::body);
-    return unfolding.steps;
+    return unfolding.steps.finish();
   }
 
   @Override

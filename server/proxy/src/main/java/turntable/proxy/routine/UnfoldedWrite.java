@@ -18,6 +18,8 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.constraint.KeySides;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.UnfoldedPlan;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.proxy.trigger.EventQueue;
@@ -60,6 +62,14 @@ public final class UnfoldedWrite {
 
   private record Written(Row row, List<Pending> triggers) {}
 
+  /**
+   * All that the steps of a client's write rest on beside its plan, unless they are personal.
+   *
+   * @param entries their stamp
+   * @param rows how many it is expected to write
+   */
+  private record Basis(Object entries, Scope scope, long roleId, int rows) {}
+
   private final RoutineRunner routines;
   private final Session session;
   private final CallSteps steps;
@@ -100,7 +110,43 @@ public final class UnfoldedWrite {
   }
 
   /** For a client's own write. Null if it cannot run as steps. */
-  public static @Nullable CallSteps of(
+  public static @Nullable UnfoldedPlan of(
+      RoutineRunner routines, CachedPlan plan, List<@Nullable Object> arguments, Entries entries) {
+    Session session = routines.session;
+    if (!mayUnfold(plan, session)) {
+      return null;
+    }
+    Basis basis =
+        new Basis(
+            entries.stamp(),
+            session.scope(),
+            session.roles().currentUser().id(),
+            ExpectedRows.of(((Program.Write<Plan>) plan.bound().program()).changes(), arguments));
+    UnfoldedPlan shared = plan.unfolded(basis);
+    if (shared == null) {
+      CallSteps steps = stepsOf(routines, plan, arguments, entries);
+      if (steps == null) {
+        return null;
+      }
+      if (steps.isPersonal()) {
+        return steps.finish();
+      }
+      shared = steps.finishForAll();
+      // The statements of its triggers were bound under the newest entries.
+      if (session.transaction().entries().stamp().equals(entries.stamp())) {
+        plan.keepUnfolded(basis, shared);
+      }
+    }
+    return shared.withArguments(arguments);
+  }
+
+  private static boolean mayUnfold(CachedPlan write, Session session) {
+    return write.steps().isEmpty()
+        && session.services().dispatcher().courier().carriesTriggers()
+        && session.transaction().applying() == null;
+  }
+
+  private static @Nullable CallSteps stepsOf(
       RoutineRunner routines, CachedPlan plan, List<@Nullable Object> arguments, Entries entries) {
     CallSteps steps = new CallSteps(entries);
     CallSteps.Site site = new CallSteps.Site(() -> "", 0, List.of());
@@ -117,9 +163,7 @@ public final class UnfoldedWrite {
   }
 
   static void add(RoutineRunner routines, CallSteps steps, CallSteps.Work write) {
-    require(
-        routines.session.services().dispatcher().courier().carriesTriggers()
-            && write.plan().steps().isEmpty());
+    require(mayUnfold(write.plan(), routines.session));
     new UnfoldedWrite(routines, steps, write).unfold();
   }
 
@@ -130,8 +174,7 @@ public final class UnfoldedWrite {
   private boolean hasOnlyPlainTriggers() {
     if (table.kind() != Entry.Kind.TABLE
         || table.partitioning() != null
-        || work.plan().scope().watched().contains(table.id())
-        || session.transaction().applying() != null) {
+        || work.plan().scope().watched().contains(table.id())) {
       return false;
     }
     // Generated columns are computed with the changes, before any trigger.
@@ -184,9 +227,7 @@ public final class UnfoldedWrite {
   }
 
   private void unfold() {
-    int count =
-        ExpectedRows.of(
-            program.changes(), work.own() != null ? work.own() : CallSteps.valuesOf(work.inputs()));
+    int count = ExpectedRows.of(program.changes(), work.arguments());
     require(count <= CallSteps.MAX_STEPS);
     Event event = Event.valueOf(program.command().name());
     List<Row> rows = Stream.generate(() -> newRow(event)).limit(count).toList();

@@ -191,6 +191,7 @@ abstract sealed class Unfolding permits UnfoldedCall, UnfoldedTrigger {
   }
 
   private Procedural.Sql asserted(Procedural.Assert assertion) {
+    steps.notePersonal();
     require(Raising.checksAssertions(routines.session));
     return assertion.condition();
   }
@@ -345,6 +346,9 @@ abstract sealed class Unfolding permits UnfoldedCall, UnfoldedTrigger {
     steps.noteConsulted(plan);
     if (plan.needsProxy()) {
       steps.noteNamedType();
+    }
+    if (plan.needsProxy() || plan.bound().volatility() != ScalarFunction.Volatility.IMMUTABLE) {
+      steps.notePersonal();
     }
     Variable known = unnamed(plan.fields().getFirst().type());
     StatementHost host = routines.session.host();

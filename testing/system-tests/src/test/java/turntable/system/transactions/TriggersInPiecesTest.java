@@ -114,4 +114,43 @@ class TriggersInPiecesTest {
       assertThat(pieces.count() - before).isGreaterThanOrEqualTo(40);
     }
   }
+
+  /** A proxy keeps a write's steps for all its sessions, unless they hold something of one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          setting   | IF current_setting('app.who') = 'second' THEN NEW.n := 2; END IF | 1 | 2
+          zone      | IF extract(hour FROM to_timestamp(0)) = 0 THEN NEW.n := 2; END IF | 1 | 2
+          raised    | IF NEW.id = 2 THEN RAISE '' USING ERRCODE = concat('P000', NEW.id); END IF | 1 | error P0002
+          failed    | NEW.n := 1 / (2 - NEW.id) | 1 | error 22012
+          assertion | ASSERT 1 / (2 - NEW.id) = 1 | 1 | 1
+          """)
+  void eachSessionGetsItsOwnAnswerFromTheSameWrite(
+      String schema, String body, String toFirst, String toSecond) throws SQLException {
+    try (Client first = new Client(pieces.cluster().connect("proxy-1"), schema);
+        Client second = new Client(pieces.cluster().connect("proxy-1"), schema)) {
+      first.must(
+          "CREATE TABLE t (id int PRIMARY KEY, n int)",
+          "INSERT INTO t VALUES (1, 0), (2, 0)",
+          "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$"
+              .formatted(body),
+          "CREATE TRIGGER f BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f()",
+          "SET app.who = first",
+          "SET TimeZone = 'Asia/Tokyo'");
+      second.must("SET app.who = second", "SET TimeZone = UTC", "SET plpgsql.check_asserts = off");
+      // A proxy stops trying a text that has had to give up, so each case has its own.
+      String write = "UPDATE " + schema + ".t SET n = 1 WHERE id = %d RETURNING n";
+      int before = pieces.count();
+      for (int round = 0; round < 4; round++) {
+        assertThat(first.run(write.formatted(1))).isEqualTo(toFirst);
+        assertThat(second.run(write.formatted(2))).isEqualTo(toSecond);
+      }
+      assertThat(pieces.count()).isGreaterThan(before);
+      assertThat(first.run("UPDATE t SET n = 1 WHERE n::text = ANY (current_schemas(true))"))
+          .isEqualTo("0 rows");
+    }
+  }
 }
