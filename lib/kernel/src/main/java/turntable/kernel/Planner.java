@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.planning.NodePlanner;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.runtime.RowStream;
@@ -57,7 +57,7 @@ public final class Planner {
       IntFunction<IndexOffer> offers,
       boolean readSingly,
       Resources resources) {
-    Scope scope = new Scope();
+    OuterColumns scope = new OuterColumns();
     Operator root;
     try {
       root = NodePlanner.plan(plan, sources, sizes, offers, readSingly, scope);

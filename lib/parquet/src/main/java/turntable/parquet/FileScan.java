@@ -31,7 +31,7 @@ public final class FileScan implements BatchStream {
   private static final int CELL_BYTES = 32;
 
   /** Where a read failed: a position in the file, and an output, or -1 if none is to blame. */
-  public record Place(long row, int output) {}
+  public record FailedAt(long row, int output) {}
 
   private final ParquetFile file;
   private final RangedFile bytes;
@@ -105,8 +105,8 @@ public final class FileScan implements BatchStream {
   }
 
   /** What was being read when {@link #next} threw. */
-  public Place failedAt() {
-    return new Place(position, output);
+  public FailedAt failedAt() {
+    return new FailedAt(position, output);
   }
 
   @Override

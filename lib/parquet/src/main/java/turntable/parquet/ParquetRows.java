@@ -24,7 +24,7 @@ public final class ParquetRows {
   private Batch batch = new Batch(new Vector[0], 0);
   private int next;
   private long taken;
-  private FileScan.Place failure = new FileScan.Place(0, -1);
+  private FileScan.FailedAt failure = new FileScan.FailedAt(0, -1);
 
   /** Columns are matched by name. Unless {@code chosen}, the file must have no others. */
   public ParquetRows(
@@ -116,7 +116,7 @@ public final class ParquetRows {
       try {
         row[i] = value == null ? null : conversions.get(i).apply(value);
       } catch (SqlException e) {
-        failure = new FileScan.Place(taken, i);
+        failure = new FileScan.FailedAt(taken, i);
         throw e;
       }
     }

@@ -268,7 +268,7 @@ final class FileScanTest {
       Selection late = Selection.where(List.of(new Restriction.Range(0, 2_400L, true, null, true)));
       try (FileScan scan = new FileScan(file, bytes, outputs, late, budget)) {
         assertFails(scan::next, SqlState.DATETIME_FIELD_OVERFLOW, "nanoseconds");
-        assertThat(scan.failedAt()).isEqualTo(new FileScan.Place(2_500, 1));
+        assertThat(scan.failedAt()).isEqualTo(new FileScan.FailedAt(2_500, 1));
       }
     }
   }

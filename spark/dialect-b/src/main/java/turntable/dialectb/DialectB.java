@@ -35,7 +35,7 @@ public final class DialectB {
   }
 
   private static Rows bind(String text, Compilation compilation) {
-    return new QueryBinder(compilation, Scope.EMPTY).bind(Parser.parse(text));
+    return new QueryBinder(compilation, VisibleNames.EMPTY).bind(Parser.parse(text));
   }
 
   /** Every carrier keeps its values in the client type's form, so only the labels change. */

@@ -15,7 +15,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.type.SqlType;
 
 /** Binds queries, which may refer to the names in {@code outer}. */
-record QueryBinder(Compilation compilation, Scope outer) {
+record QueryBinder(Compilation compilation, VisibleNames outer) {
   Rows bind(Query query) {
     return switch (query) {
       case Query.Select select -> new SelectBinder(this, select).bind(List.of());
@@ -39,7 +39,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
             .toList());
   }
 
-  TermBinder terms(Scope scope) {
+  TermBinder terms(VisibleNames scope) {
     return new TermBinder(compilation, scope, _ -> null);
   }
 
@@ -71,7 +71,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
   }
 
   private Rows table(String name) {
-    Scope.Shared shared = outer.findTable(name);
+    VisibleNames.Shared shared = outer.findTable(name);
     return shared == null
         ? compilation.scan(name)
         : Rows.of(
@@ -93,7 +93,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
   }
 
   private Rows values(List<List<Term>> written) {
-    List<List<Typed>> rows = written.stream().map(terms(Scope.EMPTY)::bind).toList();
+    List<List<Typed>> rows = written.stream().map(terms(VisibleNames.EMPTY)::bind).toList();
     List<SparkType> types = commonTypes(rows);
     List<List<Expr>> exprs =
         rows.stream()
@@ -167,7 +167,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
     if (term instanceof Term.Apply call
         && (call.name().equals("pg_limit") || call.name().equals("pg_offset"))) {
       // The kernel's Limit treats NULL and negative counts as these two do.
-      return terms(Scope.EMPTY).bind(call.arguments().getFirst()).expr();
+      return terms(VisibleNames.EMPTY).bind(call.arguments().getFirst()).expr();
     }
     if (term instanceof Term.Literal(Long count, var type) && type == Simple.INT && count >= 0) {
       return new Expr.Constant(count, SqlType.INT8);
@@ -177,7 +177,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
 
   private Rows with(Query.With query) {
     Rows definition = query.recursive() ? recursive(query) : bind(query.definition());
-    Scope.Shared shared = share(query.name(), definition);
+    VisibleNames.Shared shared = share(query.name(), definition);
     Rows body = new QueryBinder(compilation, outer.with(shared)).bind(query.body());
     if (body.plan() instanceof Plan.SharedScan scan
         && scan.id() == shared.id()
@@ -189,8 +189,8 @@ record QueryBinder(Compilation compilation, Scope outer) {
     return body.over(new Plan.With(shared.id(), plan(definition, definition.types()), body.plan()));
   }
 
-  private Scope.Shared share(String name, Rows rows) {
-    return new Scope.Shared(name, compilation.newId(), rows.names(), rows.types());
+  private VisibleNames.Shared share(String name, Rows rows) {
+    return new VisibleNames.Shared(name, compilation.newId(), rows.names(), rows.types());
   }
 
   private Rows recursive(Query.With query) {
@@ -201,7 +201,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
           SqlState.INVALID_RECURSION, "engine B: a recursive query is a union of two");
     }
     Rows seed = bind(operands.getFirst());
-    Scope.Shared self = share(query.name(), seed);
+    VisibleNames.Shared self = share(query.name(), seed);
     Rows step = new QueryBinder(compilation, outer.with(self)).bind(operands.getLast());
     if (!step.types().equals(self.types())) {
       throw Coercions.mismatch("the two halves of a recursive query have different types");

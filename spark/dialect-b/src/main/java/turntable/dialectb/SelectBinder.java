@@ -48,7 +48,7 @@ final class SelectBinder {
     this.select = select;
     compilation = queries.compilation();
     input = queries.from(select.from());
-    Scope scope = queries.outer().with(input.fields());
+    VisibleNames scope = queries.outer().with(input.fields());
     rowTerms = queries.terms(scope);
     listTerms = new TermBinder(compilation, scope, this::computedEarlier);
     groupingId = select.sets().isEmpty() ? null : compilation.newColumn(SqlType.INT8);

@@ -23,7 +23,7 @@ import turntable.sql.type.SqlType;
  * @param computedEarlier gives the column for a term that a grouping or a window computes
  */
 record TermBinder(
-    Compilation compilation, Scope scope, Function<Term, @Nullable Typed> computedEarlier) {
+    Compilation compilation, VisibleNames scope, Function<Term, @Nullable Typed> computedEarlier) {
   private static final Map<String, Comparison> COMPARISONS =
       Map.of(
           "=",

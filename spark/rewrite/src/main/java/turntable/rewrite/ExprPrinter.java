@@ -13,7 +13,7 @@ import turntable.sql.plan.SortKey;
 import turntable.sql.type.SqlType;
 
 /** Prints the expressions of one scope. */
-record ExprPrinter(Context context, Scope scope) {
+record ExprPrinter(Context context, ColumnTexts scope) {
   Sql print(Expr expr) {
     return switch (expr) {
       case Expr.Reference(var column) -> scope.find(column);

@@ -18,7 +18,7 @@ import turntable.sql.plan.SortKey;
 import turntable.sql.plan.Source;
 
 /** Prints plans, whose expressions may refer to the columns of {@code outer}. */
-record PlanPrinter(Context context, Scope outer) {
+record PlanPrinter(Context context, ColumnTexts outer) {
   Query query(Plan plan) {
     Select select = select(plan);
     return select.query(plan.output().stream().map(select::column).toList());

@@ -51,7 +51,7 @@ public final class Rewriter {
               context.findColumnsInUse(plan);
               return context
                   .repeats()
-                  .checked(plan, new PlanPrinter(context, Scope.EMPTY).query(plan).text());
+                  .checked(plan, new PlanPrinter(context, ColumnTexts.EMPTY).query(plan).text());
             });
     return new Rewritten(
         program,

@@ -81,7 +81,7 @@ public final class S3Store implements BlobStore {
   private static final Key NO_KEY = new Key("", "");
 
   /** Bytes of an object from {@code start}. */
-  private record Piece(int start, byte[] bytes) {}
+  private record Slice(int start, byte[] bytes) {}
 
   private record Span(int start, int end) {}
 
@@ -200,8 +200,8 @@ public final class S3Store implements BlobStore {
   @Override
   public byte[] get(String name, int[] offsets, int[] lengths) {
     List<Span> spans = spansOf(offsets, lengths);
-    NavigableMap<Integer, Piece> pieces = new TreeMap<>();
-    Iterator<Piece> fetched =
+    NavigableMap<Integer, Slice> pieces = new TreeMap<>();
+    Iterator<Slice> fetched =
         (spans.size() == 1
                 ? Stream.of(fetch(name, spans.getFirst(), BlockSums.LEAST_BLOCK_BYTES))
                 : spans.stream()
@@ -215,7 +215,7 @@ public final class S3Store implements BlobStore {
     ByteBuffer out = ByteBuffer.allocate(Arrays.stream(lengths).sum());
     for (int i = 0; i < offsets.length; i++) {
       if (lengths[i] > 0) {
-        Piece piece = requireNonNull(pieces.floorEntry(offsets[i])).getValue();
+        Slice piece = requireNonNull(pieces.floorEntry(offsets[i])).getValue();
         out.put(piece.bytes(), offsets[i] - piece.start(), lengths[i]);
       }
     }
@@ -239,7 +239,7 @@ public final class S3Store implements BlobStore {
   }
 
   /** Fetches whole blocks. Only the answer tells that a large object has larger ones. */
-  private Piece fetch(String name, Span span, int blockBytes) {
+  private Slice fetch(String name, Span span, int blockBytes) {
     int start = span.start() / blockBytes * blockBytes;
     long end = Math.ceilDiv(span.end(), blockBytes) * (long) blockBytes;
     ResponseBytes<GetObjectResponse> got = request(name, "bytes=" + start + "-" + (end - 1));
@@ -251,7 +251,7 @@ public final class S3Store implements BlobStore {
     if (!sums.match(name, start, end, bytes) || start + bytes.length < span.end()) {
       throw damaged(name);
     }
-    return new Piece(start, bytes);
+    return new Slice(start, bytes);
   }
 
   @Override

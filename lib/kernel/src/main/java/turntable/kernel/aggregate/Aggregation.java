@@ -11,7 +11,7 @@ import turntable.kernel.eval.ColumnValue;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.eval.Halving;
-import turntable.kernel.eval.Piece;
+import turntable.kernel.eval.Portion;
 import turntable.kernel.eval.Selection;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
@@ -119,7 +119,7 @@ public record Aggregation(
         return () ->
             sums.add(groups, groupCount, rows.source(column), rows.places(column), rows.size());
       }
-      List<Piece> pieces = arguments.getFirst().pieces(rows, run);
+      List<Portion> pieces = arguments.getFirst().pieces(rows, run);
       return () ->
           pieces.forEach(piece ->
               states.add(

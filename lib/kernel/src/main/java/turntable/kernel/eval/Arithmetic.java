@@ -43,15 +43,15 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
 
   @Override
   public Vector evaluate(Rows rows, Run run) {
-    return Piece.merge(pieces(rows, run), Form.of(function.result()), rows.size());
+    return Portion.merge(pieces(rows, run), Form.of(function.result()), rows.size());
   }
 
   @Override
-  public List<Piece> pieces(Rows rows, Run run) {
-    List<Piece> lefts = operands.getFirst().pieces(rows, run);
-    List<Piece> results = new ArrayList<>(lefts.size());
+  public List<Portion> pieces(Rows rows, Run run) {
+    List<Portion> lefts = operands.getFirst().pieces(rows, run);
+    List<Portion> results = new ArrayList<>(lefts.size());
     if (operands.size() == 1) {
-      lefts.forEach(left -> results.add(new Piece(apply(rows, run, left.values()), left.rows())));
+      lefts.forEach(left -> results.add(new Portion(apply(rows, run, left.values()), left.rows())));
     } else if (lefts.size() == 1) {
       Vector left = lefts.getFirst().values();
       operands
@@ -59,13 +59,13 @@ record Arithmetic(ScalarFunction function, List<Evaluator> operands, BoxedCall f
           .pieces(rows, run)
           .forEach(right ->
               results.add(
-                  new Piece(
+                  new Portion(
                       apply(rows, run, right.sameRowsOf(left), right.values()), right.rows())));
     } else {
       Vector right = operands.get(1).evaluate(rows, run);
       lefts.forEach(left ->
           results.add(
-              new Piece(apply(rows, run, left.values(), left.sameRowsOf(right)), left.rows())));
+              new Portion(apply(rows, run, left.values(), left.sameRowsOf(right)), left.rows())));
     }
     return results;
   }

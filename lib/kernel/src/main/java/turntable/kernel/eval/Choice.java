@@ -18,12 +18,12 @@ record Choice(List<Branch> branches, Evaluator otherwise, Form form) implements 
 
   @Override
   public Vector evaluate(Rows rows, Run run) {
-    return Piece.merge(pieces(rows, run), form, rows.size());
+    return Portion.merge(pieces(rows, run), form, rows.size());
   }
 
   @Override
-  public List<Piece> pieces(Rows rows, Run run) {
-    List<Piece> pieces = new ArrayList<>();
+  public List<Portion> pieces(Rows rows, Run run) {
+    List<Portion> pieces = new ArrayList<>();
     Rows left = rows;
     int[] places = null;
     for (Branch branch : branches) {
@@ -33,7 +33,7 @@ record Choice(List<Branch> branches, Evaluator otherwise, Form form) implements 
       Selection taken = Selection.among(left, flags, condition != null);
       if (taken.count() == left.size()) {
         pieces.add(
-            new Piece(condition == null ? tested : branch.result.evaluate(left, run), places));
+            new Portion(condition == null ? tested : branch.result.evaluate(left, run), places));
         return pieces;
       }
       if (taken.count() > 0) {
@@ -42,12 +42,12 @@ record Choice(List<Branch> branches, Evaluator otherwise, Form form) implements 
                 ? Vectors.gather(tested, taken.rows(), taken.count(), left.scratch())
                 : branch.result.evaluate(taken.of(left), run);
         Selection rest = Selection.among(left, flags, condition == null);
-        pieces.add(new Piece(values, places == null ? taken.rows() : taken.of(places)));
+        pieces.add(new Portion(values, places == null ? taken.rows() : taken.of(places)));
         places = places == null ? rest.rows() : rest.of(places);
         left = rest.of(left);
       }
     }
-    pieces.add(new Piece(otherwise.evaluate(left, run), places));
+    pieces.add(new Portion(otherwise.evaluate(left, run), places));
     return pieces;
   }
 }

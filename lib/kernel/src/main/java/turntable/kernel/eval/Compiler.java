@@ -42,14 +42,17 @@ public final class Compiler {
   private static final int OPERAND_IDS = Integer.MIN_VALUE / 2;
 
   private final List<Column> layout;
-  private final Scope scope;
-  private final BiFunction<Plan, Scope, Operator> subqueries;
+  private final OuterColumns scope;
+  private final BiFunction<Plan, OuterColumns, Operator> subqueries;
 
   /** A scan's bounds and its filter ask for the same values, which should be computed once. */
   private final IdentityHashMap<Expr, Evaluator> invariants = new IdentityHashMap<>(4);
 
   /** {@code subqueries} plans a subquery in a scope. */
-  public Compiler(List<Column> layout, Scope scope, BiFunction<Plan, Scope, Operator> subqueries) {
+  public Compiler(
+      List<Column> layout,
+      OuterColumns scope,
+      BiFunction<Plan, OuterColumns, Operator> subqueries) {
     this.layout = layout;
     this.scope = scope;
     this.subqueries = subqueries;
@@ -103,7 +106,7 @@ public final class Compiler {
       return compile(Once.bodyOver(call, reference));
     }
     List<Column> read = new ArrayList<>(Exprs.freeColumns(call.arguments().getLast()));
-    read.removeIf(each -> Scope.indexOf(layout, each) < 0);
+    read.removeIf(each -> OuterColumns.indexOf(layout, each) < 0);
     List<Evaluator> columns = compile(Exprs.references(read));
     read.add(column);
     columns.add(operand);
@@ -172,7 +175,7 @@ public final class Compiler {
   }
 
   private Evaluator reference(Column column) {
-    int index = Scope.indexOf(layout, column);
+    int index = OuterColumns.indexOf(layout, column);
     if (index >= 0) {
       return new ColumnValue(index);
     }
@@ -286,7 +289,7 @@ public final class Compiler {
     Plan plan = requireNonNull(Exprs.subquery(expr));
     List<Column> outer =
         Plans.freeColumns(plan).stream()
-            .filter(column -> Scope.indexOf(layout, column) >= 0)
+            .filter(column -> OuterColumns.indexOf(layout, column) >= 0)
             .toList();
     int depth = scope.depthOf(plan);
     if (outer.isEmpty()) {
@@ -301,7 +304,7 @@ public final class Compiler {
               run.once(slot, owner -> Subquery.summarise(expr, query, depth > 0, owner))
                   .over(compared, rows, run));
     }
-    Scope inner = scope.nest(outer);
+    OuterColumns inner = scope.nest(outer);
     Operator query = subqueries.apply(plan, inner);
     Slot cache = Exprs.any(expr, Compiler::isVolatile) ? null : scope.at(depth).newSlot();
     return new Subquery.Correlated(

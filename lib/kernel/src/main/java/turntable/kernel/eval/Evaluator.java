@@ -23,8 +23,8 @@ public interface Evaluator {
    * The result before it is merged into one vector. Numerics of different scales stay Decimals only
    * while they are apart.
    */
-  default List<Piece> pieces(Rows rows, Run run) {
-    return List.of(new Piece(evaluate(rows, run), null));
+  default List<Portion> pieces(Rows rows, Run run) {
+    return List.of(new Portion(evaluate(rows, run), null));
   }
 
   /**

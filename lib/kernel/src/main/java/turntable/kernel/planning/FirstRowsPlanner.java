@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.eval.Compiler;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.scan.FirstRows;
@@ -144,7 +144,7 @@ record FirstRowsPlanner(NodePlanner planner) {
       Plan.Scan scan,
       List<FirstRows.Order> orders,
       ToLongFunction<Run> wanted) {
-    Scope scope = planner.scope().nest(List.of());
+    OuterColumns scope = planner.scope().nest(List.of());
     Feed feed = new Feed(FirstRows.lot(scope.depth()), new ArrayList<>());
     planner.catalogue().feeds().put(scan, feed);
     Planned step =

@@ -18,7 +18,7 @@ import turntable.kernel.IndexOffer;
 import turntable.kernel.Restriction;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.scan.Bound;
@@ -73,7 +73,7 @@ final class IndexMatcher {
   /** The field that has this value in the runs that {@code likeness} then passes, or -1. */
   int fieldOf(Expr value, Likeness likeness) {
     if (value instanceof Expr.Reference(var column)) {
-      int place = Scope.indexOf(scan.output(), column);
+      int place = OuterColumns.indexOf(scan.output(), column);
       return place < 0 ? -1 : scan.fields().get(place);
     }
     for (Map.Entry<Integer, Expr> field : computed.entrySet()) {

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.join.JoinMode;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -127,7 +127,7 @@ final class JoinBlock {
 
   private List<Column> classOf(Column column) {
     return classes.stream()
-        .filter(members -> Scope.indexOf(members, column) >= 0)
+        .filter(members -> OuterColumns.indexOf(members, column) >= 0)
         .findFirst()
         .orElse(List.of(column));
   }
@@ -293,7 +293,7 @@ final class JoinBlock {
     Column found = null;
     for (Column member : members) {
       if (part.columns.get(member.id())
-          && (found == null || (key != null && Scope.indexOf(key, member) >= 0))) {
+          && (found == null || (key != null && OuterColumns.indexOf(key, member) >= 0))) {
         found = member;
       }
     }

@@ -3,7 +3,7 @@ package turntable.kernel.planning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.join.JoinMode;
 import turntable.kernel.join.JoinSpec;
 import turntable.kernel.operator.Lateral;
@@ -109,10 +109,10 @@ final class JoinPlanner {
         planner.plan(
             join.left(),
             new Demand(leftTerms, Terms.with(needed, Exprs.references(bound)), demand.firstBy()));
-    Scope scope = planner.scope().nest(bound);
+    OuterColumns scope = planner.scope().nest(bound);
     Planned right = planner.in(scope).planGuarded(inner, new Demand(rightTerms, needed, null));
     int[] places =
-        bound.stream().mapToInt(column -> Scope.indexOf(left.layout(), column)).toArray();
+        bound.stream().mapToInt(column -> OuterColumns.indexOf(left.layout(), column)).toArray();
     Batch padding = join.kind() == JoinKind.LEFT ? JoinSpec.nullRows(right.types(), 1) : null;
     Operator rows =
         new Lateral(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.SourceSizes;
 import turntable.kernel.eval.Compiler;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.operator.Filter;
 import turntable.kernel.operator.Gate;
 import turntable.kernel.operator.Generators;
@@ -43,9 +43,9 @@ public final class NodePlanner {
   private static final double GENERATED_ROWS = 100;
 
   private final Catalogue catalogue;
-  private final Scope scope;
+  private final OuterColumns scope;
 
-  private NodePlanner(Catalogue catalogue, Scope scope) {
+  private NodePlanner(Catalogue catalogue, OuterColumns scope) {
     this.catalogue = catalogue;
     this.scope = scope;
   }
@@ -57,7 +57,7 @@ public final class NodePlanner {
       SourceSizes sizes,
       IntFunction<IndexOffer> offers,
       boolean readSingly,
-      Scope scope) {
+      OuterColumns scope) {
     Plan placed =
         JoinedDraws.placed(query, sources, (slot, field) -> offers.apply(slot).sortsBy(field));
     Normalizer normalizer = new Normalizer(placed);
@@ -76,11 +76,11 @@ public final class NodePlanner {
     return catalogue;
   }
 
-  Scope scope() {
+  OuterColumns scope() {
     return scope;
   }
 
-  NodePlanner in(Scope other) {
+  NodePlanner in(OuterColumns other) {
     return new NodePlanner(catalogue, other);
   }
 
@@ -126,7 +126,7 @@ public final class NodePlanner {
               demand);
       case Plan.Recursive recursive -> leaf(planRecursive(recursive), plan, GENERATED_ROWS, demand);
       case Plan.SharedScan scan -> {
-        Scope.Shared shared = requireNonNull(scope.shared(scan.id()));
+        OuterColumns.Shared shared = requireNonNull(scope.shared(scan.id()));
         yield leaf(shared.rows(), plan, shared.estimatedRows(), demand);
       }
     };
@@ -268,23 +268,24 @@ public final class NodePlanner {
   }
 
   private Planned planWith(Plan.With with, Demand demand) {
-    Scope home = scope.at(scope.depthOf(with.definition()));
+    OuterColumns home = scope.at(scope.depthOf(with.definition()));
     Planned definition = in(home).exactly(with.definition());
     Operator rows = definition.operator();
     Slot slot = home.newSlot();
     Operator reader =
         Operator.serial(run -> run.once(slot, owner -> new Spool(owner, rows.open(owner))).read());
-    home.share(with.id(), new Scope.Shared(home.depth(), reader, definition.traits().rows()));
+    home.share(
+        with.id(), new OuterColumns.Shared(home.depth(), reader, definition.traits().rows()));
     return plan(with.input(), demand);
   }
 
   private Operator planRecursive(Plan.Recursive recursive) {
     Planned seed = exactly(recursive.seed());
-    Scope round = scope.nest(List.of());
+    OuterColumns round = scope.nest(List.of());
     double roundRows = recursive.all() ? seed.traits().rows() : GENERATED_ROWS;
     round.share(
         recursive.id(),
-        new Scope.Shared(round.depth(), Recursion.lastRound(round.depth()), roundRows));
+        new OuterColumns.Shared(round.depth(), Recursion.lastRound(round.depth()), roundRows));
     Operator step = in(round).exactly(recursive.step()).operator();
     return new Recursion(
         seed.operator(),
@@ -368,7 +369,9 @@ public final class NodePlanner {
     for (int i = 0; i < origins.length; i++) {
       Expr value = assignments.get(i).value();
       origins[i] =
-          value instanceof Expr.Reference(var column) ? Scope.indexOf(input.layout(), column) : -1;
+          value instanceof Expr.Reference(var column)
+              ? OuterColumns.indexOf(input.layout(), column)
+              : -1;
       if (origins[i] < 0) {
         computed.add(value);
       }
@@ -399,7 +402,8 @@ public final class NodePlanner {
     List<Assignment> assignments = new ArrayList<>();
     List<Column> rest = input.columnsIn(needed);
     for (Expr key : keys) {
-      int place = key instanceof Expr.Reference(var column) ? Scope.indexOf(rest, column) : -1;
+      int place =
+          key instanceof Expr.Reference(var column) ? OuterColumns.indexOf(rest, column) : -1;
       assignments.add(
           new Assignment(place >= 0 ? rest.remove(place) : catalogue.newColumn(key.type()), key));
     }

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.join.IndexedRescan;
 import turntable.kernel.runtime.Operator;
 import turntable.sql.plan.Expr;
@@ -41,7 +41,7 @@ final class RescanPlanner {
    * equates it with outer values.
    */
   static @Nullable Planned plan(NodePlanner planner, Plan node, List<Expr> terms, BitSet needed) {
-    Scope scope = planner.scope();
+    OuterColumns scope = planner.scope();
     if (scope.depth() == 0 || terms.isEmpty()) {
       return null;
     }

@@ -7,7 +7,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.eval.Compiler;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.scan.Bound;
 import turntable.kernel.scan.Field;
 import turntable.kernel.scan.HintFilter;
@@ -116,7 +116,7 @@ final class ScanPlanner {
   private Scan operator(List<Expr> terms, List<Column> layout, Compiler compiler) {
     int[] indexes =
         layout.stream()
-            .mapToInt(column -> scan.fields().get(Scope.indexOf(scan.output(), column)))
+            .mapToInt(column -> scan.fields().get(OuterColumns.indexOf(scan.output(), column)))
             .toArray();
     List<Field> fields = new ArrayList<>();
     @Nullable Bound[] bounds = new Bound[indexes.length];
@@ -127,7 +127,7 @@ final class ScanPlanner {
     List<Column> key = key();
     int[] keyPlaces =
         key.stream()
-            .mapToInt(column -> Scope.indexOf(layout, column))
+            .mapToInt(column -> OuterColumns.indexOf(layout, column))
             .takeWhile(place -> place >= 0)
             .toArray();
     return new Scan(

@@ -37,12 +37,12 @@ final class QueryLog {
    * {@code text} is the first of those that differ only in their literals. {@code before} makes the
    * relations that it needs.
    */
-  record Logged(List<String> before, String text, Place place, Caller caller, long count) {}
+  record Logged(List<String> before, String text, Context place, Caller caller, long count) {}
 
   /** What decides a statement's meaning. {@code database} is empty if the log does not say. */
-  record Place(String database, Map<String, String> settings) {}
+  record Context(String database, Map<String, String> settings) {}
 
-  private record Key(List<Object> before, Object shape, Place place, Caller caller) {}
+  private record Key(List<Object> before, Object shape, Context place, Caller caller) {}
 
   private final Map<String, LoggedSession> sessions = new HashMap<>();
 
@@ -111,7 +111,7 @@ final class QueryLog {
         add(
             List.of(),
             query,
-            new Place(line.getOrDefault("datname", ""), Map.of()),
+            new Context(line.getOrDefault("datname", ""), Map.of()),
             new Caller(line.getOrDefault("role", ""), ""),
             Long.parseLong(line.getOrDefault("calls", "1")));
       }
@@ -130,7 +130,7 @@ final class QueryLog {
         add(
             session.relations.neededBy(statement.text()),
             statement.text(),
-            new Place(database, session.settings()),
+            new Context(database, session.settings()),
             caller,
             1);
         session.follow(statement.tree());
@@ -138,7 +138,7 @@ final class QueryLog {
       }
     } catch (SqlException _) {
       // Its check reports the error.
-      add(List.of(), line.group(1), new Place(database, session.settings()), caller, 1);
+      add(List.of(), line.group(1), new Context(database, session.settings()), caller, 1);
     }
     session.endLine();
     if (session.isAsNew()) {
@@ -146,7 +146,7 @@ final class QueryLog {
     }
   }
 
-  private void add(List<String> before, String text, Place place, Caller caller, long count) {
+  private void add(List<String> before, String text, Context place, Caller caller, long count) {
     statements.merge(
         new Key(before.stream().map(QueryLog::shapeOf).toList(), shapeOf(text), place, caller),
         new Logged(before, text, place, caller, count),

@@ -124,7 +124,7 @@ public final class Execution {
     return new SavedRows(
         () -> savedOpener == null ? open(query) : savedOpener.apply(query),
         query.types(),
-        new SavedRows.Place(services.tables(), slots.get(write.target()).id(), call.position()));
+        new SavedRows.Folder(services.tables(), slots.get(write.target()).id(), call.position()));
   }
 
   /** Puts the rows of a write's {@code changes} query in files that any node can read. */

@@ -66,10 +66,10 @@ public final class SavedRows implements DataSource {
           2);
 
   /** Where files go: among those of the table being written, so that its clean-up takes them. */
-  record Place(Tables tables, long tableId, long position) {}
+  record Folder(Tables tables, long tableId, long position) {}
 
   private final List<SqlType> types;
-  private final Place place;
+  private final Folder place;
 
   private Supplier<BatchStream> query;
 
@@ -77,7 +77,7 @@ public final class SavedRows implements DataSource {
   private @Nullable List<Batch> kept;
   private @Nullable Change stored;
 
-  SavedRows(Supplier<BatchStream> query, List<SqlType> types, Place place) {
+  SavedRows(Supplier<BatchStream> query, List<SqlType> types, Folder place) {
     this.query = query;
     this.types = types;
     this.place = place;

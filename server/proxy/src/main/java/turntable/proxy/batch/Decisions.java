@@ -19,9 +19,9 @@ import turntable.proxy.dispatch.read.BatchLinks;
 import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Conditions;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
@@ -52,7 +52,7 @@ final class Decisions {
 
   /** The sessions whose names mean the same, and who have the same rights. */
   static final class Audience {
-    final Scope scope;
+    final NameContext scope;
     final long roleId;
 
     private Audience(Reader reader) {
@@ -61,7 +61,7 @@ final class Decisions {
     }
   }
 
-  private record Reader(Scope scope, long roleId) {}
+  private record Reader(NameContext scope, long roleId) {}
 
   /** {@code tables} has the likenesses of a template's tables, and else their spelled names. */
   private record Key(TextForm form, List<SqlType> declared, Audience audience, List<?> tables) {}

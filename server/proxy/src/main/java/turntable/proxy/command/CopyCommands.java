@@ -27,7 +27,7 @@ import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.settings.Options;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
@@ -121,7 +121,7 @@ final class CopyCommands {
           Execution.of(
               insert,
               // Its rows cannot be read again, so it gains nothing by committing by itself.
-              new Call(List.of(), null, Place.FOLLOWED),
+              new Call(List.of(), null, PlaceInTransaction.FOLLOWED),
               new Execution.Load(file == null ? rows : file, false)));
     } catch (SqlException error) {
       throw rows.explain(error);
@@ -166,7 +166,8 @@ final class CopyCommands {
     List<String> names = requireNonNull(query.fields()).stream().map(Field::name).toList();
     CopyOptions options = CopyOptions.of(copy.options(), false, names);
     // The export can still fail after the query has ended, so a write must not commit by itself.
-    Place place = requireNonNull(query.plan()).writes() ? Place.FOLLOWED : call.place();
+    PlaceInTransaction place =
+        requireNonNull(query.plan()).writes() ? PlaceInTransaction.FOLLOWED : call.place();
     try (Answer answer =
         executor.run(query, new Call(List.of(), List.of(options.binary()), place))) {
       CopyOut out = new CopyOut(connection.replies(), names, options);

@@ -17,7 +17,7 @@ import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -91,7 +91,8 @@ public final class CursorCommands {
     }
     portal.start(() ->
         new Cursor(
-            executor.run(query, portal.call(Place.FOLLOWED).taking(0).on(call.snapshot())),
+            executor.run(
+                query, portal.call(PlaceInTransaction.FOLLOWED).taking(0).on(call.snapshot())),
             scrolling(declare),
             declare.hold(),
             session));
@@ -125,7 +126,7 @@ public final class CursorCommands {
     if (portal.cursor(fetch.name()) == null && portal.statement() instanceof Planned write) {
       portal.start(() ->
           new Cursor(
-              executor.run(write, portal.call(Place.FOLLOWED).taking(0)),
+              executor.run(write, portal.call(PlaceInTransaction.FOLLOWED).taking(0)),
               Cursor.Scrolling.NEVER,
               false,
               session));

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.SqlException;
 import turntable.sql.function.EventFunctions;
 import turntable.sql.parse.Identifiers;
@@ -59,7 +59,7 @@ record EventCommands(Entries before, Entries after) {
         .filter(item ->
             item.entry().definedAt() == 0
                 && before.byId(item.id()) == null
-                && !item.name().startsWith(Scope.TEMP_PREFIX))
+                && !item.name().startsWith(NameContext.TEMP_PREFIX))
         .sorted(Comparator.comparingLong(Item::id));
   }
 
@@ -68,7 +68,9 @@ record EventCommands(Entries before, Entries after) {
     String in =
         schema
             ? null
-            : after.schemaName(item).replaceFirst("^" + Scope.TEMP_PREFIX + ".*", Scope.TEMP);
+            : after
+                .schemaName(item)
+                .replaceFirst("^" + NameContext.TEMP_PREFIX + ".*", NameContext.TEMP);
     return new @Nullable Object[] {
       schema ? ObjectIds.NAMESPACE_CATALOG : ObjectIds.CLASS_CATALOG,
       item.id(),

@@ -10,7 +10,7 @@ import turntable.proxy.execution.Call;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Conflicts;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.bind.RoutineTypes;
 import turntable.sql.plan.RoutineCall;
@@ -38,7 +38,8 @@ record EventTriggers(Session session) {
     }
     var _ = transaction.work();
     Answer answer =
-        run.apply(new Call(call.parameters(), call.formats(), Place.FOLLOWED), () -> {});
+        run.apply(
+            new Call(call.parameters(), call.formats(), PlaceInTransaction.FOLLOWED), () -> {});
     String tag =
         switch (change) {
           case SchemaChange.CreateTableAs create ->

@@ -10,7 +10,7 @@ import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.sql.SqlException;
 import turntable.sql.parse.FirstWord;
 import turntable.sql.syntax.Sourced;
@@ -104,7 +104,7 @@ public final class Gathering {
     return statement != null
         && prepared.add(statement)
         && statement.parameters().isEmpty()
-        && add(statement, new Call(List.of(), null, Place.FOLLOWED));
+        && add(statement, new Call(List.of(), null, PlaceInTransaction.FOLLOWED));
   }
 
   /** For what is left of a string of several statements. */

@@ -35,7 +35,7 @@ import turntable.proxy.planning.Planned.Recipe;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -186,7 +186,7 @@ final class IndexCommand {
   private boolean anyRow(String query, Candidate candidate) {
     try {
       Planning.Confirmed confirmed =
-          planning.confirm(planning.plan(Recipe.of(query, List.of())), Place.ALONE);
+          planning.confirm(planning.plan(Recipe.of(query, List.of())), PlaceInTransaction.ALONE);
       Relation read = confirmed.plan().bound().relations().getFirst();
       if (!(read.definition() instanceof Definition.Table table)
           || !table.indexes().contains(candidate.index())) {

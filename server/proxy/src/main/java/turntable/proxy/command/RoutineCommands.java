@@ -13,7 +13,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.StatementContext;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
@@ -32,7 +32,7 @@ record RoutineCommands(CommandContext context) {
     return !"turntable".equals(call.name().schema());
   }
 
-  Answer run(Statement.Do block, Place place) {
+  Answer run(Statement.Do block, PlaceInTransaction place) {
     RoutineRunner routines = context.routines();
     if (!routines.isInside()) {
       // Its expressions are bound, and their rights checked, without read points of their own.
@@ -74,7 +74,7 @@ record RoutineCommands(CommandContext context) {
 
   Answer run(Statement.CallProcedure written, List<SqlType> types, Call call) {
     Planned statement = plan(written, types);
-    CachedPlan plan = context.executor().authorize(statement, Place.FOLLOWED).plan();
+    CachedPlan plan = context.executor().authorize(statement, PlaceInTransaction.FOLLOWED).plan();
     Expr.Call procedure = RoutineRunner.procedureIn(plan);
     @Nullable Object[] arguments =
         CallerSnapshot.around(

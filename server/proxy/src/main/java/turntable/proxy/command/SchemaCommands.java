@@ -22,7 +22,7 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.StagedChanges;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -66,7 +66,8 @@ public final class SchemaCommands {
   }
 
   Answer vacuum(Statement.Vacuum vacuum, Call call) {
-    Place place = vacuum.analyzeOnly() ? call.place() : transaction.requireAlone("VACUUM");
+    PlaceInTransaction place =
+        vacuum.analyzeOnly() ? call.place() : transaction.requireAlone("VACUUM");
     boolean alone = !transaction.sharesWork(place);
     if (alone) {
       Vacuums.each(vacuum)

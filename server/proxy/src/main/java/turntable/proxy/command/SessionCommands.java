@@ -13,7 +13,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionSettings;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.settings.Settings;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -150,7 +150,7 @@ final class SessionCommands {
   /** Plans are shared and never stale, so they need no discarding. */
   private Answer discard(Statement.Discarded what, Call call) {
     if (what == Statement.Discarded.ALL) {
-      Place alone = session.transaction().requireAlone("DISCARD ALL");
+      PlaceInTransaction alone = session.transaction().requireAlone("DISCARD ALL");
       // First, since these can be refused, and a rollback undoes them.
       session.settings().resetAll();
       new SessionSettings(session).set(Settings.SESSION_AUTHORIZATION, null, false);

@@ -38,8 +38,8 @@ import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Execution;
 import turntable.proxy.execution.Executor;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.plan.TriggerFormulas;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planned.Recipe;
@@ -55,7 +55,7 @@ import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.transaction.AdvisoryTable;
 import turntable.proxy.transaction.DeferredChecks;
 import turntable.proxy.transaction.DefinitionLocks;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.RelationLocks;
 import turntable.proxy.transaction.StagedChanges;
 import turntable.proxy.transaction.TransactionState;
@@ -124,7 +124,7 @@ public final class SessionWorkspace implements Workspace {
   }
 
   @Override
-  public Scope scope() {
+  public NameContext scope() {
     return session.scope();
   }
 
@@ -442,7 +442,8 @@ public final class SessionWorkspace implements Workspace {
         List.of(table),
         () -> {
           Planned check = planning.plan(Recipe.of(query, List.of()));
-          try (Answer answer = executor.run(check, new Call(List.of(), null, Place.FOLLOWED))) {
+          try (Answer answer =
+              executor.run(check, new Call(List.of(), null, PlaceInTransaction.FOLLOWED))) {
             return answer.rows().next() != null;
           }
         });
@@ -495,7 +496,7 @@ public final class SessionWorkspace implements Workspace {
     Planning.Confirmed confirmed =
         planning.confirm(
             planning.plan(new Recipe(new StatementText.Plain(query), List.of(), aliases)),
-            Place.FOLLOWED);
+            PlaceInTransaction.FOLLOWED);
     return executor.engines().dispatch(confirmed);
   }
 
@@ -545,7 +546,8 @@ public final class SessionWorkspace implements Workspace {
   /** No engine can run the query, so its rows are sent to one as in a COPY. */
   private long fillFromHere(Item table, Planned read) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    try (Answer answer = executor.run(read, new Call(parameters, List.of(true), Place.FOLLOWED))) {
+    try (Answer answer =
+        executor.run(read, new Call(parameters, List.of(true), PlaceInTransaction.FOLLOWED))) {
       RowFormat format = new RowFormat(requireNonNull(answer.fields()), environment());
       long bytes = 0;
       for (Chunk chunk = answer.rows().next(); chunk != null; chunk = answer.rows().next()) {
@@ -564,7 +566,8 @@ public final class SessionWorkspace implements Workspace {
   }
 
   private long load(Planned insert, List<@Nullable Object> arguments, Execution.Load load) {
-    return executor.count(Execution.of(insert, new Call(arguments, null, Place.FOLLOWED), load));
+    return executor.count(
+        Execution.of(insert, new Call(arguments, null, PlaceInTransaction.FOLLOWED), load));
   }
 
   /**

@@ -26,7 +26,7 @@ import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.session.UsableSchemas;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Replies.Field;
@@ -283,7 +283,7 @@ public final class Statements {
       session.clock().forgetCancel();
       session.clock().start(session.settings().values());
       transaction.touch(Session.now());
-      schema.discardTemporary(new Call(List.of(), null, Place.ALONE));
+      schema.discardTemporary(new Call(List.of(), null, PlaceInTransaction.ALONE));
     }
   }
 

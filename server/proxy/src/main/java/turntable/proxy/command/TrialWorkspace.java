@@ -12,9 +12,9 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.Workspace;
 import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.RoutineCode;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionView;
 import turntable.proxy.session.StatementContext;
@@ -49,7 +49,7 @@ final class TrialWorkspace implements Workspace {
   }
 
   @Override
-  public Scope scope() {
+  public NameContext scope() {
     return session.scope();
   }
 

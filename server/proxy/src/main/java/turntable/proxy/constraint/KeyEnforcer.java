@@ -31,7 +31,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.transaction.DeferredChecks;
 import turntable.proxy.transaction.KeyChange;
 import turntable.proxy.transaction.Pending;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.proxy.trigger.EventQueue;
@@ -579,7 +579,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
     Execution execution =
         new Execution(
             source,
-            new Call(source.arguments(), null, Place.FOLLOWED),
+            new Call(source.arguments(), null, PlaceInTransaction.FOLLOWED),
             snapshot,
             new Execution.Inner(this));
     // It locks rows, which the Spark cluster cannot do.

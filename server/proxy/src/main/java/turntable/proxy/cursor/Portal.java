@@ -11,7 +11,7 @@ import turntable.proxy.planning.CarriedStatement;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.session.Session;
 import turntable.proxy.spi.SessionInfo;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.ValueSizes;
@@ -75,7 +75,7 @@ public final class Portal {
     return cancellation;
   }
 
-  public Call call(Place place) {
+  public Call call(PlaceInTransaction place) {
     return new Call(parameters, formats, place);
   }
 

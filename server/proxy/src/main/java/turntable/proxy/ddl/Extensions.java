@@ -17,7 +17,7 @@ import turntable.proxy.ddl.access.Grants;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.table.Drops;
 import turntable.proxy.ddl.table.Indexes;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Extension;
@@ -91,7 +91,7 @@ record Extensions(Editor editor) {
       throw SqlException.unsupported("an extension in schema pg_catalog");
     }
     Item schema = editor.schemaFor(new QualifiedName(create.schema(), name, 0), false);
-    if (schema.name().startsWith(Scope.TEMP_PREFIX)) {
+    if (schema.name().startsWith(NameContext.TEMP_PREFIX)) {
       throw SqlException.unsupported("an extension in a temporary schema");
     }
     Extension made =

@@ -34,9 +34,9 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.fleet.Nodes;
 import turntable.proxy.dispatch.fleet.OpenWork;
@@ -128,7 +128,7 @@ public final class FleetDispatcher implements Dispatcher {
   public Result run(Statement statement, Invocation invocation, ReadPoint point) {
     Relation target = statement.target();
     return target == null
-        ? new Reading(links, statement, invocation, Scope.of(point)).run()
+        ? new Reading(links, statement, invocation, CallBasis.of(point)).run()
         : write(statement, invocation, point, writing -> writing.run(Request.Mode.READ_COMMITTED));
   }
 
@@ -165,7 +165,8 @@ public final class FleetDispatcher implements Dispatcher {
     LockOwner owner = new LockOwner(links);
     StagedTransaction holder = null;
     try (RetryBudget budget = RetryBudget.resume()) {
-      return how.apply(new Writing(links, statement, invocation, Scope.of(point), owner, budget))
+      return how.apply(
+              new Writing(links, statement, invocation, CallBasis.of(point), owner, budget))
           .result();
     } catch (TableGrantedException late) {
       holder = new StagedTransaction(links, readers, Transaction.Isolation.READ_COMMITTED, owner);
@@ -258,7 +259,7 @@ public final class FleetDispatcher implements Dispatcher {
         written != null
             ? written.route().engine()
             : committed
-                ? new Reading(links, statement, invocation, Scope.of(point)).preferredEngine()
+                ? new Reading(links, statement, invocation, CallBasis.of(point)).preferredEngine()
                 : requireNonNullElse(invocation.forced(), Engine.A);
     Shipments.ForB forB =
         engine == Engine.B
@@ -273,14 +274,14 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public Result dryRun(Statement write, Invocation invocation, ReadPoint point) {
-    return new Reading(links, write, invocation, Scope.of(point))
+    return new Reading(links, write, invocation, CallBasis.of(point))
         .asA(Request.Purpose.REHEARSAL)
         .run();
   }
 
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
-    return new Reading(links, statement, invocation, Scope.of(point)).sample();
+    return new Reading(links, statement, invocation, CallBasis.of(point)).sample();
   }
 
   @Override
@@ -360,7 +361,7 @@ public final class FleetDispatcher implements Dispatcher {
   public List<EngineProtocol.IndexUse> indexUses(
       Statement statement, Invocation invocation, ReadPoint point) {
     try (Result result =
-        new Reading(links, statement, invocation, Scope.of(point))
+        new Reading(links, statement, invocation, CallBasis.of(point))
             .asA(Request.Purpose.EXPLAIN)
             .run()) {
       return EngineProtocol.IndexUses.CODEC
@@ -380,7 +381,7 @@ public final class FleetDispatcher implements Dispatcher {
                 links,
                 statement,
                 invocation.guardedBy(invocation.guard(), Engine.B),
-                Scope.of(point))
+                CallBasis.of(point))
             .asA(Request.Purpose.EXPLAIN_BATCH)
             .run()) {
       return BatchProtocol.Choice.CODEC.fromBytes(requireNonNull(result.next()).dataRows());

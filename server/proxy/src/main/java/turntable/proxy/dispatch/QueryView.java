@@ -10,10 +10,10 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
 import turntable.engineapi.Retrace;
 import turntable.engineapi.witness.Sample;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
 import turntable.proxy.dispatch.call.Runner;
-import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.read.Reading;
 import turntable.proxy.dispatch.result.Result;
@@ -26,13 +26,13 @@ import turntable.proxy.dispatch.statement.Statement;
 public final class QueryView implements Runner, AutoCloseable {
   private final Links links;
   private final StagedTransaction transaction;
-  private final Scope scope;
+  private final CallBasis scope;
   private final int writesBefore;
   private final long id;
   private final @Nullable PickedRows picked;
   private final Set<Long> overtaken = new HashSet<>(0);
 
-  QueryView(Links links, StagedTransaction transaction, Scope scope, int writesBefore) {
+  QueryView(Links links, StagedTransaction transaction, CallBasis scope, int writesBefore) {
     this(links, transaction, scope, writesBefore, links.newId(), null);
     links.open().open(id, scope.snapshot().position());
   }
@@ -40,7 +40,7 @@ public final class QueryView implements Runner, AutoCloseable {
   private QueryView(
       Links links,
       StagedTransaction transaction,
-      Scope scope,
+      CallBasis scope,
       int writesBefore,
       long id,
       @Nullable PickedRows picked) {

@@ -23,11 +23,11 @@ import turntable.engineapi.StagedPart;
 import turntable.engineapi.witness.Sample;
 import turntable.metadata.Entries;
 import turntable.metadata.Premises;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
 import turntable.proxy.dispatch.call.Runner;
-import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.commit.Committing;
 import turntable.proxy.dispatch.commit.ReadCheck;
 import turntable.proxy.dispatch.fleet.Links;
@@ -109,7 +109,7 @@ public final class StagedTransaction implements Transaction {
   public ReadPoint readPoint(long[] tableIds) {
     try (RetryBudget budget = RetryBudget.resume()) {
       ReadPoint now = new LockCheck(links, owner, work).readPoint(tableIds, budget);
-      return readsAt == 0 ? now : Scope.rewound(now, tableIds, readsAt);
+      return readsAt == 0 ? now : CallBasis.rewound(now, tableIds, readsAt);
     } catch (LockLostException lost) {
       throw lost.error();
     }
@@ -135,7 +135,7 @@ public final class StagedTransaction implements Transaction {
     return !over;
   }
 
-  private Scope scopeAt(ReadPoint point) {
+  private CallBasis scopeAt(ReadPoint point) {
     if (over) {
       throw new IllegalStateException("the transaction is over");
     }
@@ -143,7 +143,7 @@ public final class StagedTransaction implements Transaction {
       owner.open(point.position());
       pinned = point;
     }
-    return new Scope(point, repeatable && pinned != null ? pinned : point, repeatable, work);
+    return new CallBasis(point, repeatable && pinned != null ? pinned : point, repeatable, work);
   }
 
   @Override
@@ -188,7 +188,8 @@ public final class StagedTransaction implements Transaction {
         lock(new Lockable(target, definedAt), LockMode.EXCLUSIVE, false, invocation.cancellation());
       }
       Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
-      Scope scope = picked == null ? scopeAt(point) : scopeAt(point).locking(picked, target.id());
+      CallBasis scope =
+          picked == null ? scopeAt(point) : scopeAt(point).locking(picked, target.id());
       Request.Mode mode =
           work.hasAlone(target.id()) && !scope.rechecks(target.id()) ? Request.Mode.ALONE : shared;
       result =
@@ -227,7 +228,7 @@ public final class StagedTransaction implements Transaction {
   }
 
   private Reading reading(Statement statement, Invocation invocation, ReadPoint point) {
-    Scope scope = scopeAt(point);
+    CallBasis scope = scopeAt(point);
     return new Reading(
         links,
         statement,

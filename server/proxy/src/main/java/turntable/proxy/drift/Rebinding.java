@@ -12,8 +12,8 @@ import turntable.metadata.Item;
 import turntable.metadata.Mirror;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
@@ -39,7 +39,7 @@ public record Rebinding(Mirror mirror, SystemCatalog system)
       Names names =
           new Names(
               entries.in(database),
-              new Scope(shape.searchPath(), null).in(database),
+              new NameContext(shape.searchPath(), null).in(database),
               system,
               List.of());
       try {

@@ -14,7 +14,7 @@ import turntable.controlapi.Runs;
 import turntable.controlapi.TableName;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.statement.Statement;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
@@ -75,8 +75,8 @@ final class RunCounts {
 
   /** A job's temporary table has the same name here in each of its sessions. */
   private String nameOf(Relation table) {
-    return table.schema().startsWith(Scope.TEMP)
-        ? Scope.TEMP + "." + table.name()
+    return table.schema().startsWith(NameContext.TEMP)
+        ? NameContext.TEMP + "." + table.name()
         : new Naming(entries.get())
             .of(table.id())
             .orElseGet(() -> new TableName("", table.schema(), table.name()))

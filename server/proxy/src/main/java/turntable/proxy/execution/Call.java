@@ -8,7 +8,7 @@ import turntable.proxy.plan.Condition;
 import turntable.proxy.plan.Conditions;
 import turntable.proxy.planning.BindMessage;
 import turntable.proxy.planning.Planned;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.wire.Replies.Field;
 
 /**
@@ -23,16 +23,19 @@ import turntable.proxy.wire.Replies.Field;
 public record Call(
     List<@Nullable Object> parameters,
     @Nullable List<Boolean> formats,
-    Place place,
+    PlaceInTransaction place,
     long firstRows,
     boolean asValues,
     @Nullable CallerSnapshot snapshot,
     @Nullable Consumer<List<@Nullable Object[]>> early) {
-  public Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, Place place) {
+  public Call(
+      List<@Nullable Object> parameters,
+      @Nullable List<Boolean> formats,
+      PlaceInTransaction place) {
     this(parameters, formats, place, Long.MAX_VALUE, false, null, null);
   }
 
-  public Call at(Place other) {
+  public Call at(PlaceInTransaction other) {
     return new Call(parameters, formats, other, firstRows, asValues, snapshot, early);
   }
 

@@ -12,7 +12,7 @@ import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.StatementHost;
 import turntable.proxy.transaction.Conflicts;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionState;
 
 /**
@@ -70,7 +70,7 @@ public final class Executor {
   }
 
   /** Confirms the plan, and checks that the current role may run it. */
-  public Confirmed authorize(Planned statement, Place place) {
+  public Confirmed authorize(Planned statement, PlaceInTransaction place) {
     Confirmed confirmed = planning.confirm(statement, place);
     statement.releasePlan();
     new Authority.CurrentRole().requireFor(confirmed, host);

@@ -14,7 +14,7 @@ import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.session.StatementHost;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
@@ -81,7 +81,7 @@ public record NestedRows(
         new Call(
             arguments,
             List.of(true),
-            Place.FOLLOWED,
+            PlaceInTransaction.FOLLOWED,
             stops ? most : Long.MAX_VALUE,
             true,
             snapshot,

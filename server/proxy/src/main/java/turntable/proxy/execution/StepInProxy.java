@@ -34,7 +34,7 @@ final class StepInProxy implements TracedStep {
 
   private record Known(Draws base, StepInProxy step) implements Draws.Forwarding {}
 
-  private record Piece(TracedPiece rows, long madeUp, List<Integer> inputs) {}
+  private record TracedRows(TracedPiece rows, long madeUp, List<Integer> inputs) {}
 
   private final StatementHost host;
   private final WriteSteps.Step step;
@@ -44,7 +44,7 @@ final class StepInProxy implements TracedStep {
   /** By parameter. */
   private final Map<Integer, Long> madeUp = new HashMap<>();
 
-  private final List<Piece> pieces = new ArrayList<>();
+  private final List<TracedRows> pieces = new ArrayList<>();
   private final List<Traces> ofRows = new ArrayList<>();
   private @Nullable Traces ofEnd;
 
@@ -127,7 +127,7 @@ final class StepInProxy implements TracedStep {
     long id = LAST_MADE_UP.decrementAndGet();
     StepOnEngine run = onEngine.apply(piece, call);
     TracedPiece rows = new TracedPiece(run, counterOf(id));
-    pieces.add(new Piece(rows, id, inputs));
+    pieces.add(new TracedRows(rows, id, inputs));
     return rows.counted(
         open.apply(run.invocation()),
         !(step.statement().program() instanceof Program.Write<Plan> write)
@@ -187,7 +187,7 @@ final class StepInProxy implements TracedStep {
   private Map<Integer, Integer> askedBy(Map<Long, Long> mark) {
     Map<Integer, Integer> asked = new HashMap<>();
     madeUp.forEach((index, id) -> asked.put(index, mark.getOrDefault(id, 0L).intValue()));
-    for (Piece piece : pieces) {
+    for (TracedRows piece : pieces) {
       int rows = mark.getOrDefault(piece.madeUp(), 0L).intValue();
       if (rows > 0) {
         Map<Integer, Integer> own = piece.rows().askedBy(rows);

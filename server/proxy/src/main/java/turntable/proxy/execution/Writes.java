@@ -14,12 +14,12 @@ import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Path;
 import turntable.proxy.plan.Refusals;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.StatementHost;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
 import turntable.sql.function.Functions;
@@ -49,7 +49,7 @@ final class Writes {
     this.queues = queues;
   }
 
-  Result run(Frame frame, Invocation invocation, Place place) {
+  Result run(Frame frame, Invocation invocation, PlaceInTransaction place) {
     Confirmed confirmed = frame.snapshot();
     if (frame.plan().route().path() == Path.WRITE
         && !after.follow(confirmed.plan(), confirmed.entries())
@@ -150,7 +150,8 @@ final class Writes {
    * it cannot run again, and leaves the commit to the end of its transaction, which does all that a
    * routine may have put off.
    */
-  Result inTransaction(Place place, boolean repeatable, Function<AfterWrites.Queue, Result> steps) {
+  Result inTransaction(
+      PlaceInTransaction place, boolean repeatable, Function<AfterWrites.Queue, Result> steps) {
     boolean alone = ownsWork(place);
     long calls = host.nesting().calls();
     transaction.work();
@@ -183,7 +184,7 @@ final class Writes {
   }
 
   /** Work that has a snapshot to keep, or that the session's locks guard, is not begun again. */
-  private boolean ownsWork(Place place) {
+  private boolean ownsWork(PlaceInTransaction place) {
     return place.isAlone()
         && !transaction.modes().repeatable()
         && transaction.advisoryOwnerId() == 0;
@@ -195,7 +196,7 @@ final class Writes {
     }
     if (plan.bound().program() instanceof Program.Write<Plan> write) {
       Refusals.ofWrite(plan);
-      if (!plan.bound().relations().get(write.target()).schema().startsWith(Scope.TEMP)) {
+      if (!plan.bound().relations().get(write.target()).schema().startsWith(NameContext.TEMP)) {
         host.transaction()
             .modes()
             .requireWritable(
@@ -209,7 +210,7 @@ final class Writes {
     return plan.bound().dependencies().stream()
             .anyMatch(relation ->
                 relation.definition() instanceof Definition.Sequence
-                    && !relation.schema().startsWith(Scope.TEMP))
+                    && !relation.schema().startsWith(NameContext.TEMP))
         && plan.bound().program().queries().stream()
             .anyMatch(query ->
                 Plans.anyExpression(

@@ -54,7 +54,7 @@ import turntable.sql.type.SqlType;
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
 public final class CachedPlan {
   private final Statement statement;
-  private final Scope scope;
+  private final NameContext scope;
   private final Object stamp;
   private final List<Names.Lookup> lookups;
   private final boolean readsSystemView;
@@ -445,7 +445,7 @@ public final class CachedPlan {
     return constantErrors;
   }
 
-  public Scope scope() {
+  public NameContext scope() {
     return scope;
   }
 

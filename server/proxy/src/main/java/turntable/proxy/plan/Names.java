@@ -30,7 +30,7 @@ public final class Names implements Namespace {
   public record Lookup(String schema, String name, @Nullable Item found) {}
 
   private final Entries entries;
-  private final Scope scope;
+  private final NameContext scope;
   private final SystemCatalog system;
   private final List<Relation> aliases;
   private final Set<Lookup> lookups = new LinkedHashSet<>();
@@ -39,7 +39,7 @@ public final class Names implements Namespace {
   private boolean hidesTriggers;
 
   /** {@code aliases} are relations that go by another name for one statement. */
-  public Names(Entries entries, Scope scope, SystemCatalog system, List<Relation> aliases) {
+  public Names(Entries entries, NameContext scope, SystemCatalog system, List<Relation> aliases) {
     this.entries = entries;
     this.scope = scope;
     this.system = system;
@@ -164,13 +164,13 @@ public final class Names implements Namespace {
 
   @Override
   public Namespace forObjectIn(String schema) {
-    if (!schema.startsWith(Scope.TEMP_PREFIX) || schema.equals(scope.tempSchema())) {
+    if (!schema.startsWith(NameContext.TEMP_PREFIX) || schema.equals(scope.tempSchema())) {
       return this;
     }
     Names theirs =
         new Names(
             entries,
-            new Scope(
+            new NameContext(
                 scope.searchPath(), schema, scope.database(), scope.replica(), scope.watched()),
             system,
             aliases);
@@ -225,7 +225,7 @@ public final class Names implements Namespace {
     return entries;
   }
 
-  Scope scope() {
+  NameContext scope() {
     return scope;
   }
 

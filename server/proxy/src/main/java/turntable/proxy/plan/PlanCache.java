@@ -24,7 +24,7 @@ import turntable.sql.type.SqlType;
  */
 public final class PlanCache {
   /** {@code declared} holds the parameter types that were given, not those inferred. */
-  public record Key(String text, List<SqlType> declared, Scope scope) {}
+  public record Key(String text, List<SqlType> declared, NameContext scope) {}
 
   /**
    * What a plan costs when its trees are shared: its text twice, its names and its result's

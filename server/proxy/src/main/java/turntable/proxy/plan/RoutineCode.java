@@ -33,7 +33,7 @@ public final class RoutineCode {
           "new old tg_argv tg_level tg_name tg_nargs tg_op tg_relid tg_relname tg_table_name tg_table_schema tg_when"
               .split(" ", -1));
 
-  private record Key(Procedural.Sql sql, Scope scope) {}
+  private record Key(Procedural.Sql sql, NameContext scope) {}
 
   private final String name;
   private final Routine routine;
@@ -94,11 +94,11 @@ public final class RoutineCode {
   }
 
   /** It may be out of date. */
-  public @Nullable Meaning find(Procedural.Sql sql, Scope scope) {
+  public @Nullable Meaning find(Procedural.Sql sql, NameContext scope) {
     return meanings.get(new Key(sql, scope));
   }
 
-  public void put(Procedural.Sql sql, Scope scope, Meaning meaning) {
+  public void put(Procedural.Sql sql, NameContext scope, Meaning meaning) {
     if (meanings.size() >= MAX_MEANINGS) {
       meanings.clear();
     }

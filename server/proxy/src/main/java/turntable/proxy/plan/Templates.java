@@ -26,7 +26,11 @@ import turntable.sql.type.SqlType;
  */
 final class Templates {
   private record Key(
-      int hash, String stencil, List<SqlType> declared, Scope scope, List<Structure> structures) {
+      int hash,
+      String stencil,
+      List<SqlType> declared,
+      NameContext scope,
+      List<Structure> structures) {
     @Override
     public int hashCode() {
       return hash;

@@ -33,7 +33,7 @@ import turntable.proxy.planning.Planned.Recipe;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Conflicts;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.RelationLocks;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -290,7 +290,7 @@ public final class Planning {
   /** Takes the table locks that the statement would take as it ran. */
   public void lockTablesOf(Planned statement) {
     Reruns.runUntilCurrent(() -> {
-      Confirmed confirmed = confirm(statement, Place.FOLLOWED);
+      Confirmed confirmed = confirm(statement, PlaceInTransaction.FOLLOWED);
       CachedPlan plan = confirmed.plan();
       locks.takeTargetOf(plan, confirmed.entries(), session.cancellation());
       if (plan.writes()) {
@@ -312,23 +312,23 @@ public final class Planning {
   }
 
   /** Binds the statement again if need be, until a newly confirmed read point agrees with it. */
-  public Confirmed confirm(Planned statement, Place place) {
+  public Confirmed confirm(Planned statement, PlaceInTransaction place) {
     return confirm(statement, place, null);
   }
 
   /** {@code taken} is a read point that was asked for after the statement arrived, or null. */
-  public Confirmed confirm(Planned statement, Place place, @Nullable ReadPoint taken) {
+  public Confirmed confirm(Planned statement, PlaceInTransaction place, @Nullable ReadPoint taken) {
     return new Confirming(statement, place, taken).toEnd();
   }
 
   /** The attempts to confirm one statement. A read that has had to take locks starts again. */
   private final class Confirming {
     private final Planned statement;
-    private final Place place;
+    private final PlaceInTransaction place;
     private @Nullable ReadPoint taken;
     private boolean agreed;
 
-    Confirming(Planned statement, Place place, @Nullable ReadPoint taken) {
+    Confirming(Planned statement, PlaceInTransaction place, @Nullable ReadPoint taken) {
       this.statement = statement;
       this.place = place;
       this.taken = taken;
@@ -363,7 +363,7 @@ public final class Planning {
    * A read that is a transaction by itself need not hold off a later locker, as it might have ended
    * before that came. That is not so if it has effects, which would come after the locker's.
    */
-  private boolean locksToRead(Confirmed confirmed, Place place) {
+  private boolean locksToRead(Confirmed confirmed, PlaceInTransaction place) {
     CachedPlan plan = confirmed.plan();
     ReadPoint point = confirmed.point();
     return !plan.writes()
@@ -372,7 +372,7 @@ public final class Planning {
             || (point != null && locks.mustQueue(plan, point)));
   }
 
-  private Confirmed agree(Planned statement, Place place, @Nullable ReadPoint taken) {
+  private Confirmed agree(Planned statement, PlaceInTransaction place, @Nullable ReadPoint taken) {
     Reusable earlier = reusable;
     reusable = null;
     for (int attempt = 0; attempt < Reruns.MAX_ATTEMPTS; attempt++) {
@@ -428,7 +428,7 @@ public final class Planning {
    */
   public @Nullable Confirmed assume(
       Planned statement,
-      Place place,
+      PlaceInTransaction place,
       Conditions conditions,
       BiPredicate<CachedPlan, Entries> setsOffWork) {
     if (hasReusable() || !Shortcut.EARLY_WRITE.allows(conditions)) {

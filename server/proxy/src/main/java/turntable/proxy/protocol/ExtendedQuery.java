@@ -20,7 +20,7 @@ import turntable.proxy.planning.UnreadParameter;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
@@ -91,7 +91,7 @@ final class ExtendedQuery {
     session.startRunning(portal.cancellation());
     try {
       if (statement.isQuery()) {
-        start(portal, Place.FOLLOWED, 0);
+        start(portal, PlaceInTransaction.FOLLOWED, 0);
       } else {
         statements.lockTablesOf(statement);
       }
@@ -114,7 +114,7 @@ final class ExtendedQuery {
     startBoundQuery();
   }
 
-  private Cursor start(Portal portal, Place place, long firstRows) {
+  private Cursor start(Portal portal, PlaceInTransaction place, long firstRows) {
     return portal.start(() ->
         new Cursor(
             statements.execute(portal.statement(), portal.call(place).taking(firstRows)),
@@ -159,7 +159,8 @@ final class ExtendedQuery {
   }
 
   /** Runs a statement whose result may change, and then describes that if the client has asked. */
-  private Cursor startUndescribed(Planned statement, Portal portal, Place place, long firstRows) {
+  private Cursor startUndescribed(
+      Planned statement, Portal portal, PlaceInTransaction place, long firstRows) {
     boolean describe = owesDescription;
     owesDescription = false;
     justParsed = null;
@@ -188,7 +189,7 @@ final class ExtendedQuery {
           ? new Call(
               readParameters(bind, name, statement.parameters()),
               BindMessage.readFormats(bind),
-              Place.FOLLOWED)
+              PlaceInTransaction.FOLLOWED)
           : null;
     } catch (SqlException _) {
       return null;
@@ -309,7 +310,7 @@ final class ExtendedQuery {
     }
     inbox.arrive(portal.statement().text());
     statements.requireRunnable(portal.statement());
-    Place place =
+    PlaceInTransaction place =
         session
             .transaction()
             .placeOfNext(endsRequest(portal.statement()) && statements.nothingAwaitsCommit());

@@ -14,7 +14,7 @@ import turntable.proxy.planning.BindMessage;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
@@ -138,7 +138,7 @@ final class Foresight {
     List<Boolean> formats = BindMessage.readFormats(message);
     message.requireEnd();
     bound = statement;
-    call = new Call(parameters, formats, Place.FOLLOWED);
+    call = new Call(parameters, formats, PlaceInTransaction.FOLLOWED);
     List<Replies.Field> fields = statements.fields(statement);
     return formats.size() <= 1 || fields == null || fields.size() == formats.size();
   }

@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionModes;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -37,7 +37,7 @@ final class Commits {
    * Once a statement has saved anything, it also commits the rest before it answers. If more may
    * follow, the rest shares their transaction, whose failure must not say that nothing was saved.
    */
-  <T extends @Nullable Object> T around(Place place, Supplier<T> statement) {
+  <T extends @Nullable Object> T around(PlaceInTransaction place, Supplier<T> statement) {
     saved = false;
     try {
       T result = statement.get();

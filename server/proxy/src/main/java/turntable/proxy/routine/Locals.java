@@ -38,7 +38,7 @@ final class Locals implements Variables {
   record Level(@Nullable Level outer, @Nullable String label, Map<String, Variable> variables) {}
 
   /** A variable, or one of its fields. */
-  private record Place(Variable variable, int field) {
+  private record Slot(Variable variable, int field) {
     boolean isWhole() {
       return field < 0;
     }
@@ -180,7 +180,7 @@ final class Locals implements Variables {
   }
 
   private SqlType typeOf(RoutineChange.TypeOf written) {
-    Place other = written instanceof RoutineChange.SameAs(List<String> name) ? placeOf(name) : null;
+    Slot other = written instanceof RoutineChange.SameAs(List<String> name) ? placeOf(name) : null;
     if (other != null) {
       return other.isWhole() ? other.variable().declared : other.type();
     }
@@ -200,9 +200,9 @@ final class Locals implements Variables {
     }
   }
 
-  private @Nullable Place placeOf(List<String> name) {
+  private @Nullable Slot placeOf(List<String> name) {
     for (Level each = level; each != null; each = each.outer()) {
-      Place place = placeIn(each, name);
+      Slot place = placeIn(each, name);
       if (place == null && name.size() > 1 && name.getFirst().equals(each.label())) {
         place = placeIn(each, name.subList(1, name.size()));
       }
@@ -213,16 +213,16 @@ final class Locals implements Variables {
     return null;
   }
 
-  private static @Nullable Place placeIn(Level level, List<String> name) {
+  private static @Nullable Slot placeIn(Level level, List<String> name) {
     Variable variable = level.variables().get(name.getFirst());
     if (variable == null || name.size() > (Value.isRecord(variable.declared) ? 2 : 1)) {
       return null;
     }
-    return new Place(variable, name.size() == 1 ? -1 : variable.placeOf(name.getLast()));
+    return new Slot(variable, name.size() == 1 ? -1 : variable.placeOf(name.getLast()));
   }
 
-  private Place existing(List<String> name) {
-    Place place = placeOf(name);
+  private Slot existing(List<String> name) {
+    Slot place = placeOf(name);
     if (place == null) {
       throw name.size() > 2
           ? SqlException.unsupported("assigning to a field of a field")
@@ -249,7 +249,7 @@ final class Locals implements Variables {
 
   @Override
   public @Nullable Found find(List<String> name) {
-    Place place = placeOf(name);
+    Slot place = placeOf(name);
     if (place == null) {
       return null;
     }
@@ -268,13 +268,13 @@ final class Locals implements Variables {
   }
 
   @Nullable Object valueOf(List<String> name) {
-    Place place = existing(name);
+    Slot place = existing(name);
     Object value = place.variable().value;
     return place.isWhole() || value == null ? value : ((RowValue) value).get(place.field());
   }
 
   void assign(List<String> name, Value value) {
-    Place place = existing(name);
+    Slot place = existing(name);
     Variable variable = place.variable();
     if (place.isWhole()) {
       assign(variable, value);
@@ -330,7 +330,7 @@ final class Locals implements Variables {
   /** Gives a row to one record, or its fields to several targets. No row counts as one of NULLs. */
   void assign(List<List<String>> targets, RowShape shape, @Nullable Object @Nullable [] row) {
     @Nullable Object[] fields = row == null ? new Object[shape.size()] : row;
-    Place first = existing(targets.getFirst());
+    Slot first = existing(targets.getFirst());
     if (targets.size() == 1 && first.isWhole() && Value.isRecord(first.type())) {
       assign(first.variable(), shape, fields);
       return;

@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.plan.RoutineCode.Meaning;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
 import turntable.sql.SqlException;
@@ -30,7 +30,7 @@ import turntable.sql.syntax.Statement;
  */
 record Meanings(Session session, Planning planning, RoutineCode code, Variables variables) {
   Meaning of(Procedural.Sql sql) {
-    Scope scope = session.scope();
+    NameContext scope = session.scope();
     Meaning known = code.find(sql, scope);
     if (known != null && holds(known, scope)) {
       return known;
@@ -68,7 +68,7 @@ record Meanings(Session session, Planning planning, RoutineCode code, Variables 
     return session.transaction().locks().takeFor(names.lookups(), entries, session.cancellation());
   }
 
-  private boolean holds(Meaning meaning, Scope scope) {
+  private boolean holds(Meaning meaning, NameContext scope) {
     for (Map.Entry<List<String>, Variables.Found> premise :
         meaning.rewritten().premises().entrySet()) {
       try {

@@ -25,7 +25,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionSettings;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.transaction.Conflicts;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.TransactionView.Sight;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
@@ -157,7 +157,8 @@ public final class RoutineRunner implements Nesting.Routines {
   }
 
   /** Runs a CALL or a DO. It is told whether it may end transactions, as a client's own may. */
-  public <T extends @Nullable Object> T asStatement(Place place, Function<Boolean, T> statement) {
+  public <T extends @Nullable Object> T asStatement(
+      PlaceInTransaction place, Function<Boolean, T> statement) {
     return isInside() || session.transaction().inAnyBlock()
         ? statement.apply(false)
         : commits.around(place, () -> statement.apply(true));

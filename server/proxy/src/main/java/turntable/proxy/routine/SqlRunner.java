@@ -23,7 +23,7 @@ import turntable.proxy.plan.RoutineCode.Meaning;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.transaction.RelationLocks;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -323,7 +323,7 @@ final class SqlRunner {
             new Call(
                 statement.arguments(),
                 List.of(true),
-                Place.FOLLOWED,
+                PlaceInTransaction.FOLLOWED,
                 ALL,
                 asValues,
                 snapshot,

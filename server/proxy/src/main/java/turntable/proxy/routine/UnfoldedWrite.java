@@ -18,7 +18,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.constraint.KeySides;
 import turntable.proxy.plan.CachedPlan;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.UnfoldedPlan;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.TriggerEvent;
@@ -68,7 +68,7 @@ public final class UnfoldedWrite {
    * @param entries their stamp
    * @param rows how many it is expected to write
    */
-  private record Basis(Object entries, Scope scope, long roleId, int rows) {}
+  private record Basis(Object entries, NameContext scope, long roleId, int rows) {}
 
   private final RoutineRunner routines;
   private final Session session;

@@ -18,8 +18,8 @@ import turntable.net.EagerThreads;
 import turntable.net.Share;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.notify.Mailbox;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.settings.Values;
 import turntable.proxy.spi.Activity;
@@ -67,7 +67,7 @@ public final class Session implements AdvisoryLocks.Holder {
   private record Basis(Values settings, long roleId, Object entries, @Nullable String temporary) {}
 
   private @Nullable Basis scopeBasis;
-  private Scope scope = Scope.of(List.of(), null);
+  private NameContext scope = NameContext.of(List.of(), null);
 
   private long gaveWayAt;
   private long tracedStatements;
@@ -215,14 +215,14 @@ public final class Session implements AdvisoryLocks.Holder {
     return statementTime;
   }
 
-  public Scope scope() {
+  public NameContext scope() {
     Entries entries = transaction.entries();
     Basis basis =
         new Basis(settings.values(), roles.currentUser().id(), entries.stamp(), temporary.name());
     if (!basis.equals(scopeBasis)) {
       scopeBasis = basis;
       scope =
-          Scope.of(namedSchemas(entries), temporary.name())
+          NameContext.of(namedSchemas(entries), temporary.name())
               .in(database.id())
               .asReplica(settings.values().isReplica())
               .watching(scope.watched());
@@ -230,7 +230,7 @@ public final class Session implements AdvisoryLocks.Holder {
     return scope;
   }
 
-  /** Adds a table to {@link Scope#watched}. False if it was there. */
+  /** Adds a table to {@link NameContext#watched}. False if it was there. */
   public boolean watch(long tableId) {
     Set<Long> tables = new HashSet<>(scope().watched());
     if (!tables.add(tableId)) {

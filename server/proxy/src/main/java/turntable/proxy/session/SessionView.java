@@ -8,7 +8,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.Forecast;
@@ -181,8 +181,8 @@ public final class SessionView implements SessionInfo {
     List<String> schemas = new ArrayList<>();
     for (String name : session.namedSchemas(entries()).stream().distinct().toList()) {
       // At the head of the path, the temporary schema counts before it is made.
-      if (name.equals(Scope.TEMP) && (schemas.isEmpty() || tempSchema() != null)) {
-        schemas.add(Scope.TEMP_PREFIX + processId());
+      if (name.equals(NameContext.TEMP) && (schemas.isEmpty() || tempSchema() != null)) {
+        schemas.add(NameContext.TEMP_PREFIX + processId());
       } else if (SystemCatalog.SCHEMAS.contains(name) || entries().schema(name) != null) {
         schemas.add(name);
       }

@@ -22,7 +22,7 @@ import turntable.metadata.Item;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.proxy.notify.Feed;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Activity;
 import turntable.sql.SqlException;
@@ -174,7 +174,7 @@ public final class Sessions {
   /** The names that the sessions here have, or would give, their temporary schemas. */
   Set<String> temporarySchemas() {
     return byProcessId.keySet().stream()
-        .map(id -> Scope.TEMP_PREFIX + id)
+        .map(id -> NameContext.TEMP_PREFIX + id)
         .collect(Collectors.toSet());
   }
 

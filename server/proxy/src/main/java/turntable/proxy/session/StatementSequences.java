@@ -13,7 +13,7 @@ import turntable.engineapi.SequenceClient;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.sequence.SequenceUse;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.spi.SessionSequences;
 import turntable.proxy.transaction.RelationLocks;
 import turntable.proxy.transaction.TransactionState;
@@ -36,7 +36,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
     Entries entries = session.transaction().entries();
     Item item = entries.byId(sequence.id());
-    if (item == null || !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX)) {
+    if (item == null || !entries.schemaName(item).startsWith(NameContext.TEMP_PREFIX)) {
       session.transaction().modes().requireWritable("nextval()");
     }
     DrawLog.Run drawn =

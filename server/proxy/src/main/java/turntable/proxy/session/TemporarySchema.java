@@ -20,7 +20,7 @@ import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.retry.Reruns;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.SqlException;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
@@ -49,8 +49,8 @@ public final class TemporarySchema {
         .mirror()
         .current()
         .ofKind(Entry.Kind.SCHEMA)
-        .filter(
-            schema -> schema.name().startsWith(Scope.TEMP_PREFIX) && isClaimedBy(services, schema))
+        .filter(schema ->
+            schema.name().startsWith(NameContext.TEMP_PREFIX) && isClaimedBy(services, schema))
         .toList();
   }
 
@@ -132,7 +132,7 @@ public final class TemporarySchema {
   }
 
   public Item obtain(Editor editor) {
-    name = Scope.TEMP_PREFIX + processId;
+    name = NameContext.TEMP_PREFIX + processId;
     Item schema = editor.entries().schema(name);
     if (schema != null) {
       return schema;

@@ -29,8 +29,8 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
@@ -54,7 +54,8 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
   }
 
   public static boolean isLasting(Item item, Entries entries) {
-    return item.entry().definedAt() != 0 && !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX);
+    return item.entry().definedAt() != 0
+        && !entries.schemaName(item).startsWith(NameContext.TEMP_PREFIX);
   }
 
   public static boolean readsSequence(CachedPlan plan, Entries entries) {

@@ -184,11 +184,13 @@ public final class TransactionState {
    * The place of a client's statement that is about to start. {@code last} says that it ends its
    * request, and that no cursor waits to be read at the commit.
    */
-  public Place placeOfNext(boolean last) {
+  public PlaceInTransaction placeOfNext(boolean last) {
     if (!last) {
-      return Place.FOLLOWED;
+      return PlaceInTransaction.FOLLOWED;
     }
-    return block == Block.NONE && hasNothingToKeep() ? Place.ALONE : Place.LAST;
+    return block == Block.NONE && hasNothingToKeep()
+        ? PlaceInTransaction.ALONE
+        : PlaceInTransaction.LAST;
   }
 
   /** Whether {@link #discardWork} would lose no more than the locks of a Parse or a Bind. */
@@ -202,7 +204,7 @@ public final class TransactionState {
   }
 
   /** Whether a statement is one of several in its transaction. */
-  public boolean sharesWork(Place place) {
+  public boolean sharesWork(PlaceInTransaction place) {
     return inAnyBlock() || !place.isAlone();
   }
 
@@ -414,18 +416,18 @@ public final class TransactionState {
   }
 
   /** No other statement may share its transaction, so that ends with it even if no Sync follows. */
-  public Place requireAlone(String command) {
+  public PlaceInTransaction requireAlone(String command) {
     if (inAnyBlock() || statements > 1) {
       throw insideBlock(command);
     }
     // A Parse may have begun some, with nothing in it.
     discardWork();
     endsWithStatement = true;
-    return Place.ALONE;
+    return PlaceInTransaction.ALONE;
   }
 
   /** Statements that changed nothing may come before it. */
-  public void requireUntouched(String command, Place place) {
+  public void requireUntouched(String command, PlaceInTransaction place) {
     if (!place.isLast()
         || (!place.isAlone() && (inBlock() || work().holdsLocks() || work().hasChanges()))) {
       throw insideBlock(command);
@@ -438,7 +440,7 @@ public final class TransactionState {
   }
 
   /** What runs a statement. */
-  public Runner runner(boolean writes, Place place) {
+  public Runner runner(boolean writes, PlaceInTransaction place) {
     modes.noteQueried();
     if (past.isEntered()) {
       if (writes) {

@@ -9,8 +9,8 @@ import turntable.controlapi.Caller;
 import turntable.engineapi.Slots;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.system.SystemViews;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Parser;
@@ -24,7 +24,8 @@ final class ShapesTest {
 
   private final Shapes shapes = new Shapes(MAX_BYTES);
   private final Names names =
-      new Names(Entries.EMPTY, Scope.of(List.of(), null), new SystemViews(null, null), List.of());
+      new Names(
+          Entries.EMPTY, NameContext.of(List.of(), null), new SystemViews(null, null), List.of());
 
   @Test
   void longStatementsAreKeptOnlyAsFarAsTheyFit() {
@@ -59,7 +60,7 @@ final class ShapesTest {
     Names withIt =
         new Names(
             Entries.EMPTY,
-            Scope.of(List.of(), null),
+            NameContext.of(List.of(), null),
             new SystemViews(null, null),
             List.of(new Relation(table, "s", "t" + table, empty)));
     String text = "SELECT count(*) FROM s.t" + table;

@@ -31,7 +31,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.PlaceInTransaction;
 import turntable.proxy.trigger.EventQueue;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -73,7 +73,7 @@ class ExecutorTest {
   @MethodSource("causes")
   void anAttemptWithoutEffectIsRepeated(RuntimeException cause) {
     writer.thenFail(2, cause);
-    assertEquals("UPDATE 1", run(WRITE, Place.ALONE));
+    assertEquals("UPDATE 1", run(WRITE, PlaceInTransaction.ALONE));
     assertEquals(nCopies(3, "write plain"), writer.log);
   }
 
@@ -87,14 +87,14 @@ class ExecutorTest {
       })
   void anErrorIsNeverRepeated(SqlState state) {
     writer.thenFail(1, new SqlException(state, "scripted"));
-    assertFails(state, WRITE, Place.ALONE);
+    assertFails(state, WRITE, PlaceInTransaction.ALONE);
     assertLog("write plain");
   }
 
   @Test
   void lostRacesAreLimited() {
     writer.thenFail(100, new StalePlanException());
-    assertThrows(StalePlanException.class, () -> run(WRITE, Place.ALONE));
+    assertThrows(StalePlanException.class, () -> run(WRITE, PlaceInTransaction.ALONE));
     assertEquals(nCopies(Reruns.MAX_ATTEMPTS, "write plain"), writer.log);
   }
 
@@ -102,7 +102,7 @@ class ExecutorTest {
   void movingUpInAQueueIsNoLostRace() {
     writer.thenFail(50, new StalePlanException(true));
     writer.thenFail(50, new RerunException.RowsTaken());
-    assertEquals("UPDATE 1", run(WRITE, Place.ALONE));
+    assertEquals("UPDATE 1", run(WRITE, PlaceInTransaction.ALONE));
     assertEquals(nCopies(101, "write plain"), writer.log);
   }
 
@@ -112,19 +112,19 @@ class ExecutorTest {
       session.roles().setRole("guest", false, session.transaction().entries());
       throw new StalePlanException();
     });
-    assertFails(SqlState.INSUFFICIENT_PRIVILEGE, WRITE, Place.ALONE);
+    assertFails(SqlState.INSUFFICIENT_PRIVILEGE, WRITE, PlaceInTransaction.ALONE);
     assertLog("write plain");
   }
 
   @Test
   void tablesAreLockedBeforeTheAttempt() {
-    run("INSERT INTO plain SELECT n FROM child", Place.ALONE);
+    run("INSERT INTO plain SELECT n FROM child", PlaceInTransaction.ALONE);
     assertLog("lock plain", "lock child", "stage plain", "commit", "end");
   }
 
   @Test
   void onlyTheOuterStatementCommits() {
-    run(WRITE_PARENT, Place.ALONE);
+    run(WRITE_PARENT, PlaceInTransaction.ALONE);
     assertLog("stage parent", "stage child", "commit", "end");
   }
 
@@ -132,7 +132,7 @@ class ExecutorTest {
   void anInnerStatementIsRepeatedAlone() {
     writer.thenSucceed();
     writer.thenFail(1, new RerunException.TableMoved());
-    run(WRITE_PARENT, Place.FOLLOWED);
+    run(WRITE_PARENT, PlaceInTransaction.FOLLOWED);
     assertLog("stage parent", "stage child", "stage child");
   }
 
@@ -140,7 +140,7 @@ class ExecutorTest {
   void anInnerStatementThatGivesUpDoesNotRepeatTheOuterWrite() {
     writer.thenSucceed();
     writer.thenFail(Reruns.MAX_ATTEMPTS, new StalePlanException());
-    assertFails(SqlState.SERIALIZATION_FAILURE, WRITE_PARENT, Place.FOLLOWED);
+    assertFails(SqlState.SERIALIZATION_FAILURE, WRITE_PARENT, PlaceInTransaction.FOLLOWED);
     assertEquals(1, Collections.frequency(writer.log, "stage parent"));
   }
 
@@ -148,14 +148,14 @@ class ExecutorTest {
   void aLoneStatementThatLosesALockStartsAgainInANewTransaction() {
     writer.thenSucceed();
     writer.thenFail(1, lostLock());
-    run(WRITE_PARENT, Place.ALONE);
+    run(WRITE_PARENT, PlaceInTransaction.ALONE);
     assertLog("stage parent", "stage child", "end", "stage parent", "stage child", "commit", "end");
   }
 
   @Test
   void aLostLockRefusesALongerTransaction() {
     writer.thenFail(1, lostLock());
-    assertFails(SqlState.SERIALIZATION_FAILURE, WRITE_PARENT, Place.FOLLOWED);
+    assertFails(SqlState.SERIALIZATION_FAILURE, WRITE_PARENT, PlaceInTransaction.FOLLOWED);
     assertLog("stage parent");
   }
 
@@ -165,7 +165,7 @@ class ExecutorTest {
     writer.thenFail(2, new RerunException.TableMoved());
     run(
         "WITH gone AS (DELETE FROM child RETURNING n) INSERT INTO plain TABLE gone",
-        Place.FOLLOWED);
+        PlaceInTransaction.FOLLOWED);
     writer.log.removeIf(line -> line.startsWith("lock"));
     assertLog("stage child", "stage plain", "stage plain", "undo", "stage child", "stage plain");
   }
@@ -176,7 +176,7 @@ class ExecutorTest {
     writer.thenFail(1, new RerunException.TableMoved());
     run(
         "WITH gone AS (DELETE FROM child RETURNING n) INSERT INTO plain TABLE gone",
-        Place.FOLLOWED);
+        PlaceInTransaction.FOLLOWED);
     writer.log.removeIf(line -> line.startsWith("lock"));
     assertLog("stage child", "stage plain", "stage plain");
   }
@@ -196,7 +196,7 @@ class ExecutorTest {
     Execution load =
         Execution.of(
             copy,
-            new Call(List.of(), null, Place.FOLLOWED),
+            new Call(List.of(), null, PlaceInTransaction.FOLLOWED),
             new Execution.Load(List.<@Nullable Object[]>of(new Object[] {1L}).iterator(), false));
     assertSame(usedUp, assertThrows(RerunException.class, () -> executor.count(load)));
     assertLog("stage child", "stage child");
@@ -217,7 +217,7 @@ class ExecutorTest {
             return tables.isEmpty();
           }
         };
-    run(WRITE_PARENT, Place.FOLLOWED);
+    run(WRITE_PARENT, PlaceInTransaction.FOLLOWED);
     assertLog("stage parent", "stage child");
   }
 
@@ -238,7 +238,7 @@ class ExecutorTest {
     Runnable noteRole = () -> writer.log.add(session.roles().currentUser().name());
     writer.then(noteRole);
     writer.then(noteRole);
-    run(WRITE_PARENT, Place.FOLLOWED);
+    run(WRITE_PARENT, PlaceInTransaction.FOLLOWED);
     noteRole.run();
     assertLog("stage parent", "admin", "stage child", "owner", "admin");
   }
@@ -247,13 +247,13 @@ class ExecutorTest {
     return planning.plan(Planned.Recipe.of(text, List.of()));
   }
 
-  private String run(String text, Place place) {
+  private String run(String text, PlaceInTransaction place) {
     try (Answer answer = executor.run(plan(text), new Call(List.of(), null, place))) {
       return answer.tag(answer.rows().count());
     }
   }
 
-  private void assertFails(SqlState state, String text, Place place) {
+  private void assertFails(SqlState state, String text, PlaceInTransaction place) {
     assertEquals(state, assertThrows(SqlException.class, () -> run(text, place)).state());
   }
 
@@ -298,7 +298,7 @@ class ExecutorTest {
         executor.count(
             new Execution(
                 action,
-                new Call(List.of(), null, Place.FOLLOWED),
+                new Call(List.of(), null, PlaceInTransaction.FOLLOWED),
                 Execution.Snapshot.OF_TRANSACTION,
                 new Execution.Inner(this)));
       }

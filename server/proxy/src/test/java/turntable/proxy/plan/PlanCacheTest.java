@@ -26,7 +26,7 @@ import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
 
 final class PlanCacheTest {
-  private static final Scope SCOPE = Scope.of(List.of("near", "far"), null);
+  private static final NameContext SCOPE = NameContext.of(List.of("near", "far"), null);
   private static final long NEAR = 1;
   private static final long FAR = 2;
   private static final Entries ENTRIES =

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import turntable.metadata.Entries;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.system.SystemViews;
 import turntable.sql.bind.Binder;
 import turntable.sql.memory.MemoryAccount;
@@ -69,7 +69,7 @@ class PreparedStatementsTest {
   }
 
   private static Planned planned(String text) {
-    Scope scope = Scope.of(List.of(), null);
+    NameContext scope = NameContext.of(List.of(), null);
     Names names = new Names(Entries.EMPTY, scope, new SystemViews(null, null), List.of());
     CachedPlan plan =
         new PlanCache(1 << 20)

@@ -60,7 +60,7 @@ final class Rounds {
     }
   }
 
-  private static final class Round {
+  private static final class Confirmation {
     final CompletableFuture<Reply> result = new CompletableFuture<>();
     final LeaderLink.View view;
     final long number;
@@ -70,7 +70,7 @@ final class Rounds {
     int ticksOpen;
     @Nullable Reply heads;
 
-    Round(LeaderLink.View view, long number, List<Witness> unasked) {
+    Confirmation(LeaderLink.View view, long number, List<Witness> unasked) {
       this.view = view;
       this.number = number;
       this.unasked = unasked;
@@ -92,7 +92,7 @@ final class Rounds {
 
   private final LeaderLink link;
   private final Map<Address, Witness> witnesses = new HashMap<>();
-  private final List<Round> open = new ArrayList<>();
+  private final List<Confirmation> open = new ArrayList<>();
   private long begun;
   private long lastBegan;
   private boolean sweeping;
@@ -106,11 +106,13 @@ final class Rounds {
 
   /** Gives the leader's answer once a majority has confirmed it, and otherwise Unavailable. */
   CompletableFuture<Reply> confirm(LeaderLink.View view, CompletableFuture<Reply> heads) {
-    Round round;
+    Confirmation round;
     int count;
     Loop loop = link.slotNanos() == 0 ? Loop.current() : null;
     synchronized (this) {
-      round = new Round(view, ++begun, available(view, loop == null ? (int) begun : firstWitness));
+      round =
+          new Confirmation(
+              view, ++begun, available(view, loop == null ? (int) begun : firstWitness));
       open.add(round);
       long now = link.scheduler().nanoTime();
       long slot = link.slotNanos();
@@ -137,7 +139,7 @@ final class Rounds {
     return round.result;
   }
 
-  private void askTheRest(Round round) {
+  private void askTheRest(Confirmation round) {
     synchronized (this) {
       if (round.missing() <= 0) {
         return;
@@ -164,7 +166,7 @@ final class Rounds {
     return found;
   }
 
-  private void ask(Round round, int count) {
+  private void ask(Confirmation round, int count) {
     for (int i = 0; i < count; i++) {
       Witness witness;
       synchronized (this) {
@@ -186,14 +188,14 @@ final class Rounds {
     }
   }
 
-  private void witnessed(Round asking, Witness witness, Protocol.@Nullable Term term) {
+  private void witnessed(Confirmation asking, Witness witness, Protocol.@Nullable Term term) {
     synchronized (this) {
       witness.unanswered--;
       asking.unanswered--;
       if (term == null) {
         witness.restsUntil = link.scheduler().after(REST);
       }
-      for (Round round : open) {
+      for (Confirmation round : open) {
         if (round.number <= asking.number
             && confirms(witness, term, round.view)
             && !round.agreeing.contains(witness)) {
@@ -216,7 +218,7 @@ final class Rounds {
         && view.members().contains(witness.address);
   }
 
-  private void answered(Round round, Reply reply) {
+  private void answered(Confirmation round, Reply reply) {
     boolean usable =
         reply instanceof Reply.Confirmable answer
             && answer.term() == round.view.term()
@@ -232,7 +234,7 @@ final class Rounds {
 
   private void settle() {
     while (true) {
-      Round ended = null;
+      Confirmation ended = null;
       Reply verdict = null;
       synchronized (this) {
         for (int i = 0; i < open.size() && ended == null; i++) {
@@ -255,7 +257,7 @@ final class Rounds {
    * not.
    */
   private void sweep() {
-    List<Round> late;
+    List<Confirmation> late;
     synchronized (this) {
       late = open.stream().filter(round -> round.heads != null).toList();
       sweeping = open.stream().anyMatch(round -> !round.unasked.isEmpty());

@@ -20,11 +20,11 @@ record CachedStore(ForeignStore store, SharedCache cache) implements ForeignStor
 
   private record Key(Entry file) {}
 
-  private record Blocks(AtomicReferenceArray<SharedCache.@Nullable Place<byte[]>> places)
+  private record Blocks(AtomicReferenceArray<SharedCache.@Nullable Handle<byte[]>> places)
       implements Weighed {
-    SharedCache.Place<byte[]> place(int block) {
+    SharedCache.Handle<byte[]> place(int block) {
       return requireNonNull(
-          places.updateAndGet(block, known -> known == null ? new SharedCache.Place<>() : known));
+          places.updateAndGet(block, known -> known == null ? new SharedCache.Handle<>() : known));
     }
 
     @Override

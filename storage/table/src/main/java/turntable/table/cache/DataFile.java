@@ -3,7 +3,7 @@ package turntable.table.cache;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.table.cache.SharedCache.Place;
+import turntable.table.cache.SharedCache.Handle;
 import turntable.table.format.FileIndex;
 import turntable.table.format.FileName;
 import turntable.table.format.KeyOrder;
@@ -16,14 +16,14 @@ public final class DataFile implements Weighed {
   private final FileStore store;
   private final FileName name;
   private final FileIndex index;
-  private final List<Place<byte[]>> pages;
-  private final Place<byte[]> contents = new Place<>();
+  private final List<Handle<byte[]>> pages;
+  private final Handle<byte[]> contents = new Handle<>();
 
   public DataFile(FileStore store, FileName name, FileIndex index) {
     this.store = store;
     this.name = name;
     this.index = index;
-    pages = Stream.generate(Place<byte[]>::new).limit(index.pages()).toList();
+    pages = Stream.generate(Handle<byte[]>::new).limit(index.pages()).toList();
   }
 
   /** Keeps the stored bytes at hand while there is room, so that pages need no request. */
@@ -53,7 +53,7 @@ public final class DataFile implements Weighed {
   }
 
   /** Where the bytes of a {@link PackedPage} are kept. */
-  public Place<byte[]> page(int page) {
+  public Handle<byte[]> page(int page) {
     return pages.get(page);
   }
 

@@ -14,7 +14,7 @@ import turntable.sql.SqlException;
 import turntable.sql.memory.Effort;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.SqlType;
-import turntable.table.cache.SharedCache.Place;
+import turntable.table.cache.SharedCache.Handle;
 
 /**
  * One column of one row group of an adopted file, which is kept decoded once it has been read
@@ -31,7 +31,7 @@ public final class DecodedColumn implements Weighed {
   private static final int OWN_BYTES = 400;
 
   private final SharedCache cache;
-  private final Place<List<DecodedBlock>> place = new Place<>();
+  private final Handle<List<DecodedBlock>> place = new Handle<>();
 
   // Threads race on these, and a lost count does no harm.
   private int reads;

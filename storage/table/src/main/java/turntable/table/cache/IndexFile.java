@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.table.cache.SharedCache.Place;
+import turntable.table.cache.SharedCache.Handle;
 import turntable.table.format.FileName;
 import turntable.table.format.IndexDirectory;
 import turntable.table.format.Segment;
@@ -16,14 +16,14 @@ public final class IndexFile implements Weighed {
   private final FileStore store;
   private final FileName name;
   private final IndexDirectory directory;
-  private final List<Place<byte[]>> pages;
-  private final Place<byte[]> contents = new Place<>();
+  private final List<Handle<byte[]>> pages;
+  private final Handle<byte[]> contents = new Handle<>();
 
   private IndexFile(FileStore store, FileName name, IndexDirectory directory) {
     this.store = store;
     this.name = name;
     this.directory = directory;
-    pages = Stream.generate(Place<byte[]>::new).limit(directory.pages()).toList();
+    pages = Stream.generate(Handle<byte[]>::new).limit(directory.pages()).toList();
   }
 
   private static IndexFile read(FileStore store, Segment file) {

@@ -34,7 +34,7 @@ public final class SharedCache {
    * A place for a value that the cache may empty. Whoever keeps the place reaches the value without
    * a look-up.
    */
-  public static final class Place<T> {
+  public static final class Handle<T> {
     private final @Nullable Object key;
     private volatile @Nullable T value;
 
@@ -46,11 +46,11 @@ public final class SharedCache {
     private boolean onTrial;
     private long evictedAt = -1;
 
-    Place() {
+    Handle() {
       this(null);
     }
 
-    private Place(@Nullable Object key) {
+    private Handle(@Nullable Object key) {
       this.key = key;
     }
 
@@ -69,13 +69,13 @@ public final class SharedCache {
   }
 
   private final long budget;
-  private final ConcurrentMap<Object, Place<Weighed>> named = new ConcurrentHashMap<>();
+  private final ConcurrentMap<Object, Handle<Weighed>> named = new ConcurrentHashMap<>();
   private final ConcurrentMap<Object, CompletableFuture<Boolean>> loading =
       new ConcurrentHashMap<>();
 
   // Guarded by this.
-  private final Deque<Place<?>> trial = new ArrayDeque<>();
-  private final Deque<Place<?>> proven = new ArrayDeque<>();
+  private final Deque<Handle<?>> trial = new ArrayDeque<>();
+  private final Deque<Handle<?>> proven = new ArrayDeque<>();
   private long heldBytes;
   private long trialBytes;
   private long evictedBytes;
@@ -85,7 +85,7 @@ public final class SharedCache {
   }
 
   public <T extends Weighed> @Nullable T peek(Object key, Class<T> type) {
-    Place<Weighed> place = named.get(key);
+    Handle<Weighed> place = named.get(key);
     return place == null ? null : type.cast(place.use());
   }
 
@@ -153,7 +153,7 @@ public final class SharedCache {
   public void put(Object key, Weighed value) {
     long bytes = value.weight();
     synchronized (this) {
-      fill(named.computeIfAbsent(key, Place::new), value, bytes);
+      fill(named.computeIfAbsent(key, Handle::new), value, bytes);
     }
   }
 
@@ -162,7 +162,7 @@ public final class SharedCache {
   void reweigh(Object key, Weighed value) {
     long bytes = value.weight();
     synchronized (this) {
-      Place<Weighed> place = named.get(key);
+      Handle<Weighed> place = named.get(key);
       if (place != null && place.value == value) {
         fill(place, value, bytes);
       }
@@ -170,7 +170,7 @@ public final class SharedCache {
   }
 
   synchronized void remove(Object key) {
-    Place<Weighed> place = named.get(key);
+    Handle<Weighed> place = named.get(key);
     if (place != null) {
       empty(place);
     }
@@ -180,7 +180,7 @@ public final class SharedCache {
    * Puts a value in a place, and evicts what no longer fits. A value larger than the budget is not
    * kept.
    */
-  public synchronized <T> void fill(Place<T> place, T value, long bytes) {
+  public synchronized <T> void fill(Handle<T> place, T value, long bytes) {
     if (place.weight == 0) {
       place.onTrial =
           place.key == null && (place.evictedAt < 0 || evictedBytes - place.evictedAt > budget);
@@ -206,7 +206,7 @@ public final class SharedCache {
     return heldBytes < budget - budget / TRIAL_PARTS;
   }
 
-  synchronized void empty(Place<?> place) {
+  synchronized void empty(Handle<?> place) {
     if (place.value != null) {
       place.value = null;
       setWeight(place, ENTRY_BYTES);
@@ -214,7 +214,7 @@ public final class SharedCache {
   }
 
   /** Evicts the place that has reached the head of its queue, or gives it another turn. */
-  private void advance(Place<?> place) {
+  private void advance(Handle<?> place) {
     long weight = place.weight;
     setWeight(place, 0);
     if (place.uses > 0 && place.value != null) {
@@ -233,7 +233,7 @@ public final class SharedCache {
     }
   }
 
-  private void setWeight(Place<?> place, long weight) {
+  private void setWeight(Handle<?> place, long weight) {
     heldBytes += weight - place.weight;
     trialBytes += place.onTrial ? weight - place.weight : 0;
     place.weight = weight;

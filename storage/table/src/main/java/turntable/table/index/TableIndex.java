@@ -20,7 +20,7 @@ import turntable.kernel.MemorySource;
 import turntable.kernel.Resources;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
-import turntable.kernel.eval.Scope;
+import turntable.kernel.eval.OuterColumns;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.runtime.ValueMeter;
@@ -126,7 +126,7 @@ public final class TableIndex {
             .mapToInt(part -> IntArrayList.wrap(fieldsRead).indexOf(part.field()))
             .toArray();
     covers = !included.isEmpty();
-    Scope scope = new Scope();
+    OuterColumns scope = new OuterColumns();
     Compiler compiler =
         new Compiler(
             read,

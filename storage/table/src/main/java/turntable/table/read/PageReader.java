@@ -20,7 +20,7 @@ import turntable.table.cache.DataFile;
 import turntable.table.cache.PackedColumn;
 import turntable.table.cache.PackedPage;
 import turntable.table.cache.SharedCache;
-import turntable.table.cache.SharedCache.Place;
+import turntable.table.cache.SharedCache.Handle;
 import turntable.table.format.FileIndex;
 import turntable.table.format.KeyOrder;
 import turntable.table.format.PageDecoder;
@@ -219,7 +219,7 @@ public final class PageReader {
   }
 
   private PackedPage cached(int page) {
-    Place<byte[]> place = file.page(page);
+    Handle<byte[]> place = file.page(page);
     return PackedPage.of(index, page, keep ? place.use() : place.glance());
   }
 
@@ -248,7 +248,7 @@ public final class PageReader {
     if (isComplete(known, need)) {
       return known;
     }
-    Place<byte[]> place = file.page(page);
+    Handle<byte[]> place = file.page(page);
     SharedCache cache = file.store().cache();
     Supplier<PackedPage> latest = () -> PackedPage.of(index, page, place.glance());
     return cache.inTurn(

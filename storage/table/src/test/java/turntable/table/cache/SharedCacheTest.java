@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import turntable.table.cache.SharedCache.Place;
+import turntable.table.cache.SharedCache.Handle;
 
 /** What the cache keeps under its budget. */
 class SharedCacheTest {
@@ -14,14 +14,14 @@ class SharedCacheTest {
 
   private final SharedCache cache = new SharedCache(BUDGET);
 
-  private List<Place<String>> places(int count) {
-    return Stream.generate(Place<String>::new).limit(count).toList();
+  private List<Handle<String>> places(int count) {
+    return Stream.generate(Handle<String>::new).limit(count).toList();
   }
 
   /** Returns how many were missing. */
-  private long read(List<Place<String>> places) {
+  private long read(List<Handle<String>> places) {
     long missing = 0;
-    for (Place<String> place : places) {
+    for (Handle<String> place : places) {
       if (place.use() == null) {
         cache.fill(place, "page", PAGE);
         missing++;
@@ -32,8 +32,8 @@ class SharedCacheTest {
 
   @Test
   void aScanFarLargerThanTheCacheLeavesUsedPagesAlone() {
-    List<Place<String>> used = places(60);
-    List<Place<String>> scanned = places(5000);
+    List<Handle<String>> used = places(60);
+    List<Handle<String>> scanned = places(5000);
     read(used);
     read(used);
     read(scanned);
@@ -44,8 +44,8 @@ class SharedCacheTest {
 
   @Test
   void newWorkDisplacesWhatIsNoLongerUsed() {
-    List<Place<String>> old = places(95);
-    List<Place<String>> fresh = places(70);
+    List<Handle<String>> old = places(95);
+    List<Handle<String>> fresh = places(70);
     for (int round = 0; round < 5; round++) {
       read(old);
     }
@@ -57,9 +57,9 @@ class SharedCacheTest {
 
   @Test
   void aValueLargerThanTheBudgetEvictsNothing() {
-    List<Place<String>> small = places(10);
+    List<Handle<String>> small = places(10);
     read(small);
-    Place<String> huge = new Place<>();
+    Handle<String> huge = new Handle<>();
     cache.fill(huge, "huge", 2L * BUDGET);
     assertThat(huge.glance()).isNull();
     assertThat(read(small)).isZero();

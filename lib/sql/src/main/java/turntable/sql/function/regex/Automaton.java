@@ -19,10 +19,10 @@ final class Automaton {
   static final class State {
     final int id;
     final @Nullable Node condition;
-    final @Nullable Piece lookBody;
+    final @Nullable Fragment lookBody;
     final List<State> next = new ArrayList<>(2);
 
-    State(int id, @Nullable Node condition, @Nullable Piece lookBody) {
+    State(int id, @Nullable Node condition, @Nullable Fragment lookBody) {
       this.id = id;
       this.condition = condition;
       this.lookBody = lookBody;
@@ -34,21 +34,21 @@ final class Automaton {
 
   record Whole() implements Division {}
 
-  record Pair(Piece first, Piece rest) implements Division {}
+  record Pair(Fragment first, Fragment rest) implements Division {}
 
-  record Branches(List<Piece> pieces) implements Division {}
+  record Branches(List<Fragment> pieces) implements Division {}
 
   /** Zero or more rounds. {@code rest} matches the later ones; null means this piece again. */
-  record Rounds(Piece body, @Nullable Piece rest) implements Division {}
+  record Rounds(Fragment body, @Nullable Fragment rest) implements Division {}
 
-  record Capture(int group, Piece body) implements Division {}
+  record Capture(int group, Fragment body) implements Division {}
 
   /**
    * From {@code min} to {@code max} copies of a group, which must have taken part even for none.
    */
   record SameAs(int group, int min, int max) implements Division {}
 
-  record Piece(State entry, State exit, boolean shortest, Division division) {}
+  record Fragment(State entry, State exit, boolean shortest, Division division) {}
 
   private int states;
   private int splits;
@@ -57,8 +57,8 @@ final class Automaton {
     return states;
   }
 
-  Piece compile(Node node) {
-    Piece piece =
+  Fragment compile(Node node) {
+    Fragment piece =
         switch (node) {
           case Node.OneOf _, Node.Anchor _ -> step(node, null);
           case Node.Look look -> step(node, compile(look.body()));
@@ -68,12 +68,12 @@ final class Automaton {
               anything(new SameAs(group, min, max));
           case Node.Repeat repeat -> repeat(repeat);
           case Node.Group group -> {
-            Piece body = compile(group.body());
-            yield new Piece(body.entry(), body.exit(), false, new Capture(group.number(), body));
+            Fragment body = compile(group.body());
+            yield new Fragment(body.entry(), body.exit(), false, new Capture(group.number(), body));
           }
           case Node.BackReference(int group) -> anything(new SameAs(group, 1, 1));
         };
-    return new Piece(
+    return new Fragment(
         piece.entry(),
         piece.exit(),
         node.appetite() == Appetite.SHORTEST,
@@ -81,24 +81,25 @@ final class Automaton {
   }
 
   /** The automaton lets any text through a back reference; dividing the match checks it. */
-  private Piece anything(SameAs check) {
-    Piece any = rounds(new Node.OneOf(_ -> true), Node.UNBOUNDED);
-    return new Piece(any.entry(), any.exit(), false, check);
+  private Fragment anything(SameAs check) {
+    Fragment any = rounds(new Node.OneOf(_ -> true), Node.UNBOUNDED);
+    return new Fragment(any.entry(), any.exit(), false, check);
   }
 
-  private Piece step(@Nullable Node condition, @Nullable Piece lookBody) {
-    Piece piece = new Piece(state(condition, lookBody), state(null, null), false, new Whole());
+  private Fragment step(@Nullable Node condition, @Nullable Fragment lookBody) {
+    Fragment piece =
+        new Fragment(state(condition, lookBody), state(null, null), false, new Whole());
     piece.entry().next.add(piece.exit());
     return piece;
   }
 
   /** Neighbours that capture nothing and have one appetite act as a single part. */
-  private Piece sequence(List<Node> parts) {
-    List<Piece> runs = new ArrayList<>();
-    Piece run = step(null, null);
+  private Fragment sequence(List<Node> parts) {
+    List<Fragment> runs = new ArrayList<>();
+    Fragment run = step(null, null);
     Appetite appetite = Appetite.NONE;
     for (Node part : parts) {
-      Piece piece = compile(part);
+      Fragment piece = compile(part);
       Appetite own = part.appetite();
       if (part.captures()
           || (own != Appetite.NONE && appetite != Appetite.NONE && own != appetite)) {
@@ -112,21 +113,22 @@ final class Automaton {
         run = join(run, piece, appetite == Appetite.SHORTEST, new Whole());
       }
     }
-    for (Piece first : runs.reversed()) {
+    for (Fragment first : runs.reversed()) {
       run = join(first, run, false, new Pair(first, run));
     }
     return run;
   }
 
-  private static Piece join(Piece first, Piece rest, boolean shortest, Division division) {
+  private static Fragment join(Fragment first, Fragment rest, boolean shortest, Division division) {
     first.exit().next.add(rest.entry());
-    return new Piece(first.entry(), rest.exit(), shortest, division);
+    return new Fragment(first.entry(), rest.exit(), shortest, division);
   }
 
-  private Piece choice(Node.Choice choice) {
-    List<Piece> branches = choice.branches().stream().map(this::compile).toList();
-    Piece whole = new Piece(state(null, null), state(null, null), false, new Branches(branches));
-    for (Piece branch : branches) {
+  private Fragment choice(Node.Choice choice) {
+    List<Fragment> branches = choice.branches().stream().map(this::compile).toList();
+    Fragment whole =
+        new Fragment(state(null, null), state(null, null), false, new Branches(branches));
+    for (Fragment branch : branches) {
       whole.entry().next.add(branch.entry());
       branch.exit().next.add(whole.exit());
     }
@@ -137,47 +139,47 @@ final class Automaton {
    * When a round is required, the last one captures, and those before it take what their appetite
    * says.
    */
-  private Piece repeat(Node.Repeat repeat) {
+  private Fragment repeat(Node.Repeat repeat) {
     int optional = repeat.max() == Node.UNBOUNDED ? Node.UNBOUNDED : repeat.max() - repeat.min();
-    Piece earlier = rounds(repeat.body(), optional);
+    Fragment earlier = rounds(repeat.body(), optional);
     if (repeat.min() == 0) {
       return earlier;
     }
     boolean checked = repeat.body().contains(Node.BackReference.class::isInstance);
     for (int i = 1; i < repeat.min(); i++) {
-      Piece round = compile(repeat.body());
+      Fragment round = compile(repeat.body());
       earlier = join(round, earlier, false, new Pair(round, earlier));
     }
-    Piece before =
-        new Piece(
+    Fragment before =
+        new Fragment(
             earlier.entry(),
             earlier.exit(),
             repeat.appetite() == Appetite.SHORTEST,
             checked ? earlier.division() : new Whole());
-    Piece last = compile(repeat.body());
+    Fragment last = compile(repeat.body());
     return join(before, last, false, new Pair(before, last));
   }
 
-  private Piece rounds(Node body, int most) {
+  private Fragment rounds(Node body, int most) {
     if (most == Node.UNBOUNDED) {
-      Piece round = compile(body);
-      Piece loop = step(null, null);
+      Fragment round = compile(body);
+      Fragment loop = step(null, null);
       loop.entry().next.add(round.entry());
       round.exit().next.add(loop.entry());
-      return new Piece(loop.entry(), loop.exit(), false, new Rounds(round, null));
+      return new Fragment(loop.entry(), loop.exit(), false, new Rounds(round, null));
     }
-    Piece rest = step(null, null);
+    Fragment rest = step(null, null);
     for (int i = 0; i < most; i++) {
-      Piece round = compile(body);
+      Fragment round = compile(body);
       State entry = state(null, null);
       entry.next.addAll(List.of(round.entry(), rest.exit()));
       round.exit().next.add(rest.entry());
-      rest = new Piece(entry, rest.exit(), false, new Rounds(round, rest));
+      rest = new Fragment(entry, rest.exit(), false, new Rounds(round, rest));
     }
     return rest;
   }
 
-  private State state(@Nullable Node condition, @Nullable Piece lookBody) {
+  private State state(@Nullable Node condition, @Nullable Fragment lookBody) {
     RegexParser.require(states < MAX_STATES, "regular expression is too complex");
     return new State(states++, condition, lookBody);
   }

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.function.regex.Automaton.Piece;
+import turntable.sql.function.regex.Automaton.Fragment;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 import turntable.sql.type.Texts;
@@ -39,7 +39,7 @@ public final class Regex {
 
   private static final long BYTES_PER_CHARACTER = 64;
 
-  private final Piece root;
+  private final Fragment root;
   private final Node tree;
   private final int stateCount;
   private final int groupCount;
@@ -126,7 +126,7 @@ public final class Regex {
      */
     private boolean reachesEnd(int from) {
       Automaton automaton = new Automaton();
-      Piece candidates = automaton.compile(Relaxation.of(tree));
+      Fragment candidates = automaton.compile(Relaxation.of(tree));
       Simulation finder = new Simulation(text, automaton.stateCount(), environment);
       int at = from;
       do {
@@ -148,21 +148,21 @@ public final class Regex {
      * Given that the piece spans this text, records its groups. Only a back reference can make it
      * fail.
      */
-    private boolean divide(Piece piece, int from, int to) {
+    private boolean divide(Fragment piece, int from, int to) {
       int[] before = hasBackReferences ? bounds.clone() : bounds;
       boolean divided =
           switch (piece.division()) {
             case Automaton.Whole _ -> true;
-            case Automaton.Capture(int group, Piece body) ->
+            case Automaton.Capture(int group, Fragment body) ->
                 divide(body, from, to) && record(group, from, to);
             case Automaton.SameAs(int group, int min, int max) ->
                 new Match(text, bounds).group(group) instanceof String earlier
                     && repeats(earlier, text.substring(from, to), min, max);
-            case Automaton.Branches(List<Piece> branches) ->
+            case Automaton.Branches(List<Fragment> branches) ->
                 branches.stream()
                     .anyMatch(
                         branch -> simulation.spans(branch, from, to) && divide(branch, from, to));
-            case Automaton.Pair(Piece first, Piece rest) ->
+            case Automaton.Pair(Fragment first, Fragment rest) ->
                 firstEnd(
                         first,
                         from,
@@ -181,14 +181,14 @@ public final class Regex {
       return divided;
     }
 
-    private boolean divideRounds(Piece whole, Piece firstBody, int from, int to) {
+    private boolean divideRounds(Fragment whole, Fragment firstBody, int from, int to) {
       if (from == to && !firstBody.shortest() && simulation.spans(firstBody, from, to)) {
         divide(firstBody, from, to);
       }
-      Piece remaining = whole;
+      Fragment remaining = whole;
       int at = from;
       while (at >= 0 && at < to && remaining.division() instanceof Automaton.Rounds rounds) {
-        Piece rest = Objects.requireNonNullElse(rounds.rest(), remaining);
+        Fragment rest = Objects.requireNonNullElse(rounds.rest(), remaining);
         int start = at;
         at =
             firstEnd(
@@ -206,18 +206,19 @@ public final class Regex {
     }
 
     /** Clears what an earlier round captured. */
-    private boolean forget(Piece piece) {
+    private boolean forget(Fragment piece) {
       return switch (piece.division()) {
         case Automaton.Whole _, Automaton.SameAs _ -> true;
-        case Automaton.Capture(int group, Piece body) -> record(group, -1, -1) && forget(body);
-        case Automaton.Branches(List<Piece> branches) -> branches.stream().allMatch(this::forget);
-        case Automaton.Pair(Piece first, Piece rest) -> forget(first) && forget(rest);
+        case Automaton.Capture(int group, Fragment body) -> record(group, -1, -1) && forget(body);
+        case Automaton.Branches(List<Fragment> branches) ->
+            branches.stream().allMatch(this::forget);
+        case Automaton.Pair(Fragment first, Fragment rest) -> forget(first) && forget(rest);
         case Automaton.Rounds rounds -> forget(rounds.body());
       };
     }
 
     /** The first end of the piece, in the order of its appetite, that is acceptable; else -1. */
-    private int firstEnd(Piece piece, int from, int limit, IntPredicate acceptable) {
+    private int firstEnd(Fragment piece, int from, int limit, IntPredicate acceptable) {
       BitSet lengths = simulation.lengths(piece, from, limit);
       int length = piece.shortest() ? lengths.nextSetBit(0) : lengths.length() - 1;
       while (length >= 0 && !acceptable.test(from + length)) {

@@ -10,7 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.function.regex.Automaton.Piece;
+import turntable.sql.function.regex.Automaton.Fragment;
 import turntable.sql.function.regex.Automaton.State;
 import turntable.sql.type.Environment;
 
@@ -57,7 +57,7 @@ final class Simulation {
    * The start and end of the first match from a position on: its longest, unless the piece wants
    * the shortest.
    */
-  int @Nullable [] search(Piece piece, int from) {
+  int @Nullable [] search(Fragment piece, int from) {
     int[] best = {-1, -1};
     run(
         piece,
@@ -73,7 +73,7 @@ final class Simulation {
   }
 
   /** The least end of any match from a position on, or -1. */
-  int earliestEnd(Piece piece, int from) {
+  int earliestEnd(Fragment piece, int from) {
     int[] earliest = {-1};
     run(
         piece,
@@ -88,7 +88,7 @@ final class Simulation {
   }
 
   /** The lengths of the matches that start at {@code from} and end by {@code limit}. */
-  BitSet lengths(Piece piece, int from, int limit) {
+  BitSet lengths(Fragment piece, int from, int limit) {
     BitSet lengths = new BitSet();
     run(
         piece,
@@ -102,11 +102,11 @@ final class Simulation {
     return lengths;
   }
 
-  boolean spans(Piece piece, int from, int to) {
+  boolean spans(Fragment piece, int from, int to) {
     return lengths(piece, from, to).get(to - from);
   }
 
-  private void run(Piece piece, int from, int lastStart, int limit, Listener listener) {
+  private void run(Fragment piece, int from, int lastStart, int limit, Listener listener) {
     Threads current = new Threads();
     Threads following = new Threads();
     Deque<State> pending = new ArrayDeque<>();
@@ -144,7 +144,7 @@ final class Simulation {
 
   /** Takes every step from the pending states that needs no character. */
   private void follow(
-      Deque<State> pending, Piece piece, int start, int at, long mark, Threads into) {
+      Deque<State> pending, Fragment piece, int start, int at, long mark, Threads into) {
     while (!pending.isEmpty()) {
       State state = pending.removeLast();
       if (visitedAt[state.id] == mark) {

@@ -11,7 +11,7 @@ import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
 import turntable.proxy.ddl.edit.Editor;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.settings.RoleSettings;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.SessionInfo;
@@ -85,7 +85,7 @@ public final class Databases {
         editor
             .entries()
             .dependents(template.id())
-            .filter(schema -> !schema.name().startsWith(Scope.TEMP_PREFIX))
+            .filter(schema -> !schema.name().startsWith(NameContext.TEMP_PREFIX))
             .toList();
     if (schemas.size() != 1 || !isAsMade(schemas.getFirst())) {
       throw SqlException.unsupported("copying a template1 that has been changed")

@@ -12,7 +12,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
@@ -57,7 +57,7 @@ public record DefinitionLock(long key, LockMode mode, long id, Entry.@Nullable N
           && item.entry().definedAt() != 0
           && (schema == null
               || schema.kind() != Entry.Kind.SCHEMA
-              || !schema.name().startsWith(Scope.TEMP_PREFIX));
+              || !schema.name().startsWith(NameContext.TEMP_PREFIX));
     }
 
     private static boolean goesWithTable(Item item) {

@@ -16,7 +16,7 @@ import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -166,7 +166,7 @@ public final class Editor {
 
   public void requireSchemaOf(QualifiedName name) {
     if (name.schema() != null
-        && !name.schema().equals(Scope.TEMP)
+        && !name.schema().equals(NameContext.TEMP)
         && !SystemCatalog.SCHEMAS.contains(name.schema())) {
       schema(name.schema());
     }
@@ -200,7 +200,7 @@ public final class Editor {
   }
 
   public Item schema(String name) {
-    if (SystemCatalog.SCHEMAS.contains(name) || name.startsWith(Scope.TEMP_PREFIX)) {
+    if (SystemCatalog.SCHEMAS.contains(name) || name.startsWith(NameContext.TEMP_PREFIX)) {
       throw Rights.denied("permission denied for schema " + name);
     }
     Item schema = entries().schema(name);
@@ -239,9 +239,9 @@ public final class Editor {
   public Item schemaFor(QualifiedName name, boolean temporary) {
     String stated = name.schema();
     List<String> path = stated == null ? workspace.session().schemas() : List.of();
-    if (Scope.TEMP.equals(stated)
+    if (NameContext.TEMP.equals(stated)
         || (temporary && stated == null)
-        || (!path.isEmpty() && path.getFirst().startsWith(Scope.TEMP_PREFIX))) {
+        || (!path.isEmpty() && path.getFirst().startsWith(NameContext.TEMP_PREFIX))) {
       DatabaseRights.require(rights(), Privilege.TEMPORARY, workspace.session().database());
       return workspace.temporarySchema(this);
     }
@@ -285,7 +285,7 @@ public final class Editor {
   }
 
   public boolean isTemporary(Item relation) {
-    return entries().schemaName(relation).startsWith(Scope.TEMP_PREFIX);
+    return entries().schemaName(relation).startsWith(NameContext.TEMP_PREFIX);
   }
 
   public static Entry.Name relationName(long schemaId, String name) {
@@ -361,7 +361,7 @@ public final class Editor {
   public Item create(long id, Entry.Name name, Entry.Kind kind, StoredObject made) {
     if (made instanceof StoredObject.Rel rel
         && !(rel.definition() instanceof Definition.Type || kind == Entry.Kind.ROUTINE)
-        && get(name.parent()).name().startsWith(Scope.TEMP_PREFIX)) {
+        && get(name.parent()).name().startsWith(NameContext.TEMP_PREFIX)) {
       // It would come first on the session's search path.
       workspace.session().requireUnconfined("create temporary table");
     }

@@ -10,8 +10,8 @@ import turntable.catalog.api.EntryChange;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -26,7 +26,7 @@ public interface Workspace {
   /** With everything staged so far. */
   Entries entries();
 
-  Scope scope();
+  NameContext scope();
 
   Names names();
 

@@ -7,8 +7,8 @@ import java.util.Map;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RoutineTypes;
@@ -26,7 +26,7 @@ public record RoutineTargets(Editor editor) {
     Names names = editor.workspace().names();
     Map<List<Long>, Item> visible = new LinkedHashMap<>();
     for (String schema : name.schema() == null ? names.searchPath() : List.of(name.schema())) {
-      if (name.schema() != null || !schema.equals(Scope.TEMP)) {
+      if (name.schema() != null || !schema.equals(NameContext.TEMP)) {
         names.routines(schema, name.name()).stream()
             .map(each -> editor.get(each.id()))
             .forEach(each -> visible.putIfAbsent(each.routine().signature(), each));

@@ -7,7 +7,7 @@ import turntable.controlapi.Applying;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.view.Views;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
@@ -94,7 +94,7 @@ public final class MaterializedViews {
       Relation rows =
           editor
               .entries()
-              .asRelation(editor.table(new QualifiedName(Scope.TEMP, Applying.VIEW_ROWS, 0)));
+              .asRelation(editor.table(new QualifiedName(NameContext.TEMP, Applying.VIEW_ROWS, 0)));
       editor
           .workspace()
           .rewrite(view, "TABLE " + Identifiers.quote(rows.schema(), rows.name()), rows);

@@ -7,7 +7,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.trigger.StoredTriggers;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Trigger;
@@ -23,12 +23,14 @@ public record NamedConstraints(
   public static NamedConstraints deferrable(QualifiedName name, boolean all, Editor editor) {
     editor.requireSchemaOf(name);
     Entries entries = editor.entries();
-    Scope scope = editor.workspace().scope();
+    NameContext scope = editor.workspace().scope();
     Constraints constraints = new Constraints(editor);
     for (String each : name.schema() == null ? scope.searchPath() : List.of(name.schema())) {
       Item schema =
           entries.schema(
-              each.equals(Scope.TEMP) && scope.tempSchema() != null ? scope.tempSchema() : each);
+              each.equals(NameContext.TEMP) && scope.tempSchema() != null
+                  ? scope.tempSchema()
+                  : each);
       List<Item> members = schema == null ? List.of() : entries.dependents(schema.id()).toList();
       List<KeyCopies.Copy> copies =
           members.stream()

@@ -22,7 +22,7 @@ import turntable.proxy.ddl.option.StatisticsTargets;
 import turntable.proxy.ddl.option.StorageOptions;
 import turntable.proxy.ddl.sequence.StoredSequences;
 import turntable.proxy.ddl.view.Views;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
@@ -112,7 +112,7 @@ final class Partitions {
       StoredObject.Rel rel,
       List<Definition.TableColumn> columns,
       Consumer<Item> furnish) {
-    if (editor.get(name.parent()).name().startsWith(Scope.TEMP_PREFIX)
+    if (editor.get(name.parent()).name().startsWith(NameContext.TEMP_PREFIX)
         != editor.isTemporary(parent)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,

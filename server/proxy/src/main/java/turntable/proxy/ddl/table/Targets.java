@@ -4,7 +4,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.type.UserTypes;
-import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.NameContext;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange.*;
 
@@ -17,7 +17,9 @@ public final class Targets {
     if (kind == ObjectKind.SCHEMA) {
       // A proxy that never comes back leaves its sessions' temporary schemas to an administrator.
       Item left =
-          exactly && name.name().startsWith(Scope.TEMP_PREFIX) && editor.rights().administrator()
+          exactly
+                  && name.name().startsWith(NameContext.TEMP_PREFIX)
+                  && editor.rights().administrator()
               ? editor.entries().schema(name.name())
               : null;
       return left != null ? left : editor.schema(name.name());

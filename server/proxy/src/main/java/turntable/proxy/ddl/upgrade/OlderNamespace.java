@@ -13,8 +13,8 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.proxy.plan.NameContext;
 import turntable.proxy.plan.Names;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
@@ -68,7 +68,7 @@ final class OlderNamespace implements Namespace {
     present =
         new Names(
             entries,
-            Scope.of(List.of(), home.startsWith(Scope.TEMP_PREFIX) ? home : null)
+            NameContext.of(List.of(), home.startsWith(NameContext.TEMP_PREFIX) ? home : null)
                 .in(entries.database()),
             system,
             List.of());
@@ -251,7 +251,7 @@ final class OlderNamespace implements Namespace {
     return view != null || name.schema() != null
         ? null
         : only(
-            inSchemas(name.name(), schema -> !schema.name().startsWith(Scope.TEMP_PREFIX))
+            inSchemas(name.name(), schema -> !schema.name().startsWith(NameContext.TEMP_PREFIX))
                 .toList());
   }
 

@@ -13,7 +13,7 @@ import turntable.engineapi.Values;
  * @param rows as a locking read's query of changes would give them
  * @param origin what the query saw
  */
-public record PickedRows(List<@Nullable Object[]> rows, Request.Page page, Scope origin) {
+public record PickedRows(List<@Nullable Object[]> rows, Request.Page page, CallBasis origin) {
   public Draft draftFor(long tableId) {
     return new Draft.Picked(
         new Draft.Proposals(

@@ -27,8 +27,8 @@ import turntable.metadata.Item;
 import turntable.metadata.Premises;
 import turntable.net.Address;
 import turntable.net.RpcException;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.retry.Cancellation;
@@ -163,7 +163,7 @@ public final class Delivery {
     notesOfTexts.add(() -> shipment.noteCachedOn(writer));
     // The writer has the tables' newest rows, so the call names no versions.
     ReadPoint none = new ReadPoint(targets.getFirst().position(), 0, Map.of());
-    return Scope.of(none).callWithoutTables(statement, shipment, invocation, writer, resend);
+    return CallBasis.of(none).callWithoutTables(statement, shipment, invocation, writer, resend);
   }
 
   /** {@code entries} must have the tables' definitions as of any confirmed read point. */

@@ -15,8 +15,8 @@ import turntable.engineapi.witness.Sample;
 import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.net.Share;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.fleet.SlowReads;
@@ -41,7 +41,7 @@ public final class Reading {
   private final Links links;
   private final Statement statement;
   private final Invocation invocation;
-  private final Scope scope;
+  private final CallBasis scope;
   private Request.Purpose purpose = Request.Purpose.CLIENT;
 
   private final List<Attempt> attempts = new ArrayList<>(2);
@@ -55,7 +55,7 @@ public final class Reading {
     return this;
   }
 
-  public Reading(Links links, Statement statement, Invocation invocation, Scope scope) {
+  public Reading(Links links, Statement statement, Invocation invocation, CallBasis scope) {
     this.links = links;
     this.statement = statement;
     this.invocation = invocation;

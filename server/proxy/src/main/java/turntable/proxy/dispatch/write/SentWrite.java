@@ -7,8 +7,8 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Reply;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.LockOwner;
@@ -26,7 +26,7 @@ public record SentWrite(Engine engine, Member node, CommitId id, CompletableFutu
     LockOwner owner = new LockOwner(links);
     try (RetryBudget budget = RetryBudget.resume()) {
       owner.open(point.position());
-      Writing write = new Writing(links, statement, invocation, Scope.of(point), owner, budget);
+      Writing write = new Writing(links, statement, invocation, CallBasis.of(point), owner, budget);
       Reply ended =
           new WriteAttempt(write, engine, node, id.unique())
               .awaitCommit(Exchange.ofBatchedWrite(links, node, id.unique(), reply), id);

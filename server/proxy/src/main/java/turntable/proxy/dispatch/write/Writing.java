@@ -17,10 +17,10 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.net.EagerThreads;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
-import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.commit.Committing;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.LockLostException;
@@ -55,7 +55,7 @@ public final class Writing {
   /** Where its plan and its rights were checked. */
   final ReadPoint planned;
 
-  private Scope scope;
+  private CallBasis scope;
   private boolean resend;
 
   /** The definition that another has given the table since this began, if any. */
@@ -74,7 +74,7 @@ public final class Writing {
       Links links,
       Statement statement,
       Invocation invocation,
-      Scope scope,
+      CallBasis scope,
       LockOwner owner,
       RetryBudget budget) {
     this.owner = owner;
@@ -118,7 +118,7 @@ public final class Writing {
     }
   }
 
-  Scope scope() {
+  CallBasis scope() {
     return scope;
   }
 
@@ -206,7 +206,8 @@ public final class Writing {
     return statement.tableMode() == LockMode.ROW_SHARE
         && point.tables().containsKey(table.id())
         && Arrays.stream(statement.tableIds())
-            .allMatch(id -> Scope.sameDefinition(id, scope.point(), point) != (id == table.id()));
+            .allMatch(
+                id -> CallBasis.sameDefinition(id, scope.point(), point) != (id == table.id()));
   }
 
   private boolean hasSameRows(Definition.Table other) {
@@ -231,11 +232,11 @@ public final class Writing {
     }
     if (now != null && hasSameRows(now)) {
       followed = now;
-    } else if (!Scope.sameDefinitions(statement, scope.point(), point)) {
+    } else if (!CallBasis.sameDefinitions(statement, scope.point(), point)) {
       throw invocation.supplied() == null
           ? new StalePlanException(!drafted)
           : RetryBudget.refusal("the table's definition changed while it was being loaded");
     }
-    scope = new Scope(point, scope.snapshot(), scope.pinned(), scope.work());
+    scope = new CallBasis(point, scope.snapshot(), scope.pinned(), scope.work());
   }
 }

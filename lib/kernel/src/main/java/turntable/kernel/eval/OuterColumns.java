@@ -17,33 +17,33 @@ import turntable.sql.plan.Plans;
  * What a query at one depth of nesting can see from outside, while it is being planned. Each scope
  * has a {@link Run} of the same depth.
  */
-public final class Scope {
+public final class OuterColumns {
   /**
    * The rows of a WITH query or of a recursion's last round, which stay the same within a run at
    * {@code depth}.
    */
   public record Shared(int depth, Operator rows, double estimatedRows) {}
 
-  private final @Nullable Scope parent;
+  private final @Nullable OuterColumns parent;
   private final int depth;
   private final List<Column> bound;
   private final Map<Integer, Shared> shared = new HashMap<>();
   private final Map<Expr, Slot> subqueries = new HashMap<>(0);
   private int slots;
 
-  public Scope() {
+  public OuterColumns() {
     this(null, List.of());
   }
 
-  private Scope(@Nullable Scope parent, List<Column> bound) {
+  private OuterColumns(@Nullable OuterColumns parent, List<Column> bound) {
     this.parent = parent;
     this.depth = parent == null ? 0 : parent.depth + 1;
     this.bound = bound;
   }
 
   /** A scope whose runs are given the values of these columns. */
-  public Scope nest(List<Column> columns) {
-    return new Scope(this, columns);
+  public OuterColumns nest(List<Column> columns) {
+    return new OuterColumns(this, columns);
   }
 
   public int depth() {
@@ -55,7 +55,7 @@ public final class Scope {
     return slots;
   }
 
-  public Scope at(int wantedDepth) {
+  public OuterColumns at(int wantedDepth) {
     return depth == wantedDepth ? this : requireNonNull(parent).at(wantedDepth);
   }
 

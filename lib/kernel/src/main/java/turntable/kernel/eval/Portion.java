@@ -11,15 +11,15 @@ import turntable.kernel.vector.VectorBuilder;
 import turntable.kernel.vector.Vectors;
 
 /** The values of some rows of a batch: those listed, or all if {@code rows} is null. */
-public record Piece(Vector values, int @Nullable [] rows) {
+public record Portion(Vector values, int @Nullable [] rows) {
   /** One vector from pieces that hold each row once. */
-  static Vector merge(List<Piece> pieces, Form form, int size) {
+  static Vector merge(List<Portion> pieces, Form form, int size) {
     if (pieces.size() == 1) {
       return pieces.getFirst().values;
     }
     VectorBuilder all = new VectorBuilder(form, size);
     int[] places = new int[size];
-    for (Piece piece : pieces) {
+    for (Portion piece : pieces) {
       int[] rows = requireNonNull(piece.rows);
       for (int i = 0; i < piece.values.size(); i++) {
         places[rows[i]] = all.size() + i;

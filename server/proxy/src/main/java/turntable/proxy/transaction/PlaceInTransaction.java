@@ -1,7 +1,7 @@
 package turntable.proxy.transaction;
 
 /** Where a statement stands in its transaction. */
-public enum Place {
+public enum PlaceInTransaction {
   /**
    * Its transaction ends with it, and holds nothing of another statement. Only such a statement may
    * commit by itself, or discard the transaction's work to start again. {@link

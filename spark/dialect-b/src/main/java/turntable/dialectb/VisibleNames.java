@@ -7,17 +7,17 @@ import turntable.sql.SqlState;
 import turntable.sql.pack.SparkType;
 
 /** The columns and common table expressions that a part of a query can name. */
-record Scope(List<Rows.Field> fields, @Nullable Shared table, @Nullable Scope outer) {
-  static final Scope EMPTY = new Scope(List.of(), null, null);
+record VisibleNames(List<Rows.Field> fields, @Nullable Shared table, @Nullable VisibleNames outer) {
+  static final VisibleNames EMPTY = new VisibleNames(List.of(), null, null);
 
   record Shared(String name, int id, List<String> names, List<SparkType> types) {}
 
-  Scope with(List<Rows.Field> inner) {
-    return new Scope(inner, null, this);
+  VisibleNames with(List<Rows.Field> inner) {
+    return new VisibleNames(inner, null, this);
   }
 
-  Scope with(Shared shared) {
-    return new Scope(List.of(), shared, this);
+  VisibleNames with(Shared shared) {
+    return new VisibleNames(List.of(), shared, this);
   }
 
   @Nullable Shared findTable(String name) {

@@ -19,7 +19,7 @@ import turntable.sql.schema.Trigger;
  * @param replica whether it fires the triggers of a replica
  * @param watched the ids of the tables whose writes pass through the proxy, triggers or none
  */
-public record Scope(
+public record NameContext(
     List<String> searchPath,
     @Nullable String tempSchema,
     long database,
@@ -29,20 +29,20 @@ public record Scope(
   public static final String TEMP_PREFIX = Entry.TEMPORARY_PREFIX;
   private static final String CATALOG = "pg_catalog";
 
-  public Scope(List<String> searchPath, @Nullable String tempSchema) {
+  public NameContext(List<String> searchPath, @Nullable String tempSchema) {
     this(searchPath, tempSchema, Entries.FIRST_DATABASE, false, Set.of());
   }
 
-  public Scope in(long other) {
-    return new Scope(searchPath, tempSchema, other, replica, watched);
+  public NameContext in(long other) {
+    return new NameContext(searchPath, tempSchema, other, replica, watched);
   }
 
-  public Scope asReplica(boolean is) {
-    return new Scope(searchPath, tempSchema, database, is, watched);
+  public NameContext asReplica(boolean is) {
+    return new NameContext(searchPath, tempSchema, database, is, watched);
   }
 
-  public Scope watching(Set<Long> tables) {
-    return new Scope(searchPath, tempSchema, database, replica, tables);
+  public NameContext watching(Set<Long> tables) {
+    return new NameContext(searchPath, tempSchema, database, replica, tables);
   }
 
   /** The writes of a relation that the proxy takes row by row. */
@@ -53,7 +53,7 @@ public record Scope(
   }
 
   /** Adds the implicit schemas to those that a session has named. */
-  public static Scope of(List<String> named, @Nullable String tempSchema) {
+  public static NameContext of(List<String> named, @Nullable String tempSchema) {
     List<String> path = new ArrayList<>(named);
     if (!path.contains(CATALOG)) {
       path.addFirst(CATALOG);
@@ -61,7 +61,7 @@ public record Scope(
     if (tempSchema != null && !path.contains(TEMP)) {
       path.addFirst(TEMP);
     }
-    return new Scope(List.copyOf(path), tempSchema);
+    return new NameContext(List.copyOf(path), tempSchema);
   }
 
   /** Whether the name of a built-in type can mean nothing else. */

@@ -31,18 +31,18 @@ import turntable.sql.type.IntervalStyle;
  * @param work what its transaction has staged, if it has one
  * @param fixed the tables with what was staged at some earlier time, or null to see all
  */
-public record Scope(
+public record CallBasis(
     ReadPoint point,
     ReadPoint snapshot,
     boolean pinned,
     @Nullable StagedWork work,
     @Nullable List<Call.Table> fixed) {
-  public Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable StagedWork work) {
+  public CallBasis(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable StagedWork work) {
     this(point, snapshot, pinned, work, null);
   }
 
   /** For reading a statement's tables, or any others, later on as they were at a step. */
-  public Scope fixedFor(@Nullable Statement statement, int step) {
+  public CallBasis fixedFor(@Nullable Statement statement, int step) {
     List<Call.Table> tables = statement == null ? new ArrayList<>() : tables(statement, null, null);
     for (StagedTable staged : work == null ? List.<StagedTable>of() : work.written()) {
       tables.removeIf(table -> table.id() == staged.id() && !staged.partsAfter(step).isEmpty());
@@ -51,16 +51,16 @@ public record Scope(
         tables.add(atSnapshot(staged.overThrough(table, step), table, null));
       }
     }
-    return new Scope(point, snapshot, pinned, work, tables);
+    return new CallBasis(point, snapshot, pinned, work, tables);
   }
 
   /**
    * For locking rows at the snapshot that they were found in. A lock on their table that came later
    * does not hide what became of them before it.
    */
-  public Scope locking(PickedRows picked, long tableId) {
+  public CallBasis locking(PickedRows picked, long tableId) {
     ReadPoint origin = picked.origin().snapshot();
-    return new Scope(
+    return new CallBasis(
         point,
         origin,
         pinned || (work != null && work.isOnlyLockedAfter(tableId, origin.position())),
@@ -68,8 +68,8 @@ public record Scope(
   }
 
   /** The same rows, by the routes of a later read point. */
-  public Scope routedBy(ReadPoint later) {
-    return new Scope(later, snapshot, pinned, work, fixed);
+  public CallBasis routedBy(ReadPoint later) {
+    return new CallBasis(later, snapshot, pinned, work, fixed);
   }
 
   private Call.Table committed(TableHead head) {
@@ -115,8 +115,8 @@ public record Scope(
     return new ReadPoint(position, now.definitionsAt(), heads);
   }
 
-  public static Scope of(ReadPoint point) {
-    return new Scope(point, point, false, null);
+  public static CallBasis of(ReadPoint point) {
+    return new CallBasis(point, point, false, null);
   }
 
   public TableHead head(long tableId) {
