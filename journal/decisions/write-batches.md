@@ -55,3 +55,10 @@ A transfer is four round trips to its client, two to a writer and three to the c
 ## Not built
 
 Inserts with a serial column or a foreign key, locking reads, reads of a transaction's own rows, and waits for a lock. TPC-B needs the last two.
+
+## What the whole test suite found
+
+- **A trip too many.** A batched write did without its read point only once no definition had changed for 10 s. The count of round trips showed 5 for a keyed write and 9 for a transfer, in place of 4 and 7.
+  It now rests on the same narrow premises as the general path's early write. A transaction's write is still undone by any change of a definition, so its like then sit some runs out.
+- **A slow proxy looked like an idle client.** A batched step was not timed in its session's budget, so the writer excused the wait of those behind its lock, past their 10 seconds.
+- **A session that is ended during a batched `COMMIT`** is told the true outcome, where the general path says `08007`. That was kept.

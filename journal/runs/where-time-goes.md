@@ -92,3 +92,40 @@ The generator had stopped. Its lanes took a monitor that their own virtual threa
 
 1. Where does the main job's time go at its full size now, and what rate does it hold through a move?
 2. How do the highest rates of reads and writes compare with PostgreSQL's on the same machine?
+
+## The main job with writes in batches
+
+One run at full size on another such machine, whose host withheld 1.9 cores during the move. All answers were right. The build was 336f4a67c, so batched writes still took one trip too many for 10 s after a change of definitions.
+
+| | Measured | The limit, and how it was counted |
+| --- | --- | --- |
+| The whole move | 41.1 s | About 5 s, as above: engine B used 2.3 cores for that time, and 22 were idle |
+| Tables moved after 20 s; 30 s; 39 s | 1%; 60%; all | Progress was read only every 10 s. The rehearsal and the pauses between waves are as they were. |
+| Short reads before; during the move, p50 / p99 | 0.50 / 1.5; 0.81 / 5.1 ms | Not counted |
+| Short writes | 2.2 / 4.6; 3.4 / 15 ms | Not counted |
+| Dashboards | 0.70 / 3.2; 1.1 / 6.8 ms | Not counted |
+| All short statements, p99 | 3.6; 9.0 ms | |
+| Within 1 s of their table's flip, p99 / worst | 8.7 / 27 ms | |
+| The 32 cores during the move | Computing 16%, in the kernel 9%, waiting for the disk 0.7%, withheld by the host 6%, idle 68% | |
+
+The move still mostly waits, on purpose. Of the slowest 1% during it, half were lone writes, a third transfers and a sixth reads. **M3 is missed in this run:** the p99 rose 2.5 times, against 1.3 in the last.
+One run on a host that withholds cores cannot say whether the code is to blame. In the middle of the move 94% of the statements ran in batches.
+
+The same cluster then held 30,000/s with a short p99 of 21 ms. Moving all tables back under that load took 2.7 s, in which the p99 was 490 ms. Nothing was refused.
+[The limit of one machine](one-machine-limit.md) says what stands in the way of more.
+
+## Highest rates, against the release
+
+Closed loops of pgbench, 4 s after 4 s of warm-up, three runs of each build in turn on a machine that ran nothing else. Cells are transactions a second, and the nodes' µs for each.
+Its host withheld about two cores in the runs with a star, and next to none in the others.
+
+| | a4f7e0ac | e491257c1 |
+| --- | --- | --- |
+| Reads by key, 128 clients | 73,900* (208); 77,900* (198); 120,300 (160) | 204,400 (88); 87,300* (161); 196,000 (97) |
+| Inserts, 200 clients | 34,900* (297); 36,000* (264); 47,800 (244) | 35,100 (277); 45,800* (200); 45,700 (214) |
+| TPC-B, 64 clients | 2,157*; 1,318*; 3,421 | 2,993; 3,264*; 3,399 |
+| TPC-B as a pipeline | 8,759*; 5,955*; 9,258 | 7,824; 9,536*; 8,751 |
+
+**Reads by key gained 1.6 times. Writes in batches gained no rate at all:** they save the proxy a third, but the engine and the log do as much as before.
+One PostgreSQL node made 185,400 reads, 66,800 inserts, and 6,738 and 7,687 of TPC-B. That was one run on the borrowed machine, whose host soon withheld eight cores. Turntable's run just before it made 52,400, 25,500, 807 and 3,846.
+So no ratio to PostgreSQL is established.
