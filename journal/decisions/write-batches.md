@@ -62,3 +62,6 @@ Inserts with a serial column or a foreign key, locking reads, reads of a transac
   It now rests on the same narrow premises as the general path's early write. A transaction's write is still undone by any change of a definition, so its like then sit some runs out.
 - **A slow proxy looked like an idle client.** A batched step was not timed in its session's budget, so the writer excused the wait of those behind its lock, past their 10 seconds.
 - **A session that is ended during a batched `COMMIT`** is told the true outcome, where the general path says `08007`. That was kept.
+
+The first of those fixes had a bug, which a tester found within minutes: a write went to the wrong table. A plan that similar tables share had looked up only the table that its name had meant, and not the earlier
+schemas of the search path, or functions that could take a built-in's name. No read had needed those look-ups. It now makes the same ones as on the general path.

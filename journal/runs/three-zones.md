@@ -115,10 +115,12 @@ No answer was wrong and no write lost, in any generator whose report we read. On
 
 A deeper queue serves no more: 47 a second with 200 clients. At 45,000 statements/s the row gets 43. With all the rows it would get a third fewer.
 
-**What stands in the way of S5** is this row, and not processors, packets or the log. Three changes could lift it, and none is built:
+**What stands in the way of S5** is this row, and not processors, packets or the log. Three changes could lift it:
 
 1. A piece near the head of the queue asks its partner ahead, and gives the partner's locks up as soon as anyone wants them. That could free 40% of the row's time.
 2. Holders that go statement by statement follow each other, so that only the first waits for earlier commits. That could free 18%.
 3. Their seven trips come down to the five that their client's messages and the commit need.
 
 Together they would make about 140 transfers a second at this round trip, or 220,000 statements/s with all the rows. That is an estimate.
+
+The first two have since been built in 2a55c795d, which is not yet tested on quiet cores or by a second person. In the simulation a transfer then takes 1.2 trips in place of 2.2, with 100 clients.

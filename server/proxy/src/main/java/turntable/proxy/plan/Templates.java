@@ -68,14 +68,11 @@ final class Templates {
   @Nullable CachedPlan apply(PlanCache.Key statement, Names names) {
     Use use = use(statement, names);
     Template template = use == null ? null : templates.getIfPresent(use.key());
-    if (use == null || template == null || !template.confirmed()) {
+    if (use == null
+        || template == null
+        || !template.confirmed()
+        || hasLostAFunction(template.plan(), names)) {
       return null;
-    }
-    for (Names.Lookup lookup : template.plan().lookups()) {
-      // A routine may since have taken the name of a built-in function.
-      if (Routine.isSlotName(lookup.name()) && names.find(lookup.schema(), lookup.name()) != null) {
-        return null;
-      }
     }
     try {
       return template.plan().on(statement.text(), on(use.tables(), template), names, use::encode);
@@ -85,8 +82,20 @@ final class Templates {
     }
   }
 
+  /** A routine may since have taken the name of a built-in function. */
+  private static boolean hasLostAFunction(CachedPlan model, Names names) {
+    for (Names.Lookup lookup : model.lookups()) {
+      if (Routine.isSlotName(lookup.name()) && names.find(lookup.schema(), lookup.name()) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   CachedPlan on(CachedPlan model, String text, List<Relation> slots, Names names) {
-    slots.forEach(table -> names.find(table.schema(), table.name()));
+    // Its caller knows the answers, but an early write rests on the look-ups that apply makes.
+    var _ = Stencil.of(text, names::findTable);
+    boolean _ = hasLostAFunction(model, names);
     return model.on(
         text,
         on(slots, new Template(model, model.written().relations(), true)),

@@ -149,6 +149,34 @@ class EarlyWritesTest {
     }
   }
 
+  /** After other tables like its own, a write runs in a batch under the plan that they share. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1 | CREATE TABLE one@.t (LIKE two@.t); GRANT ALL ON one@.t TO team@
+          7 | CREATE FUNCTION one@.abs(int) RETURNS int LANGUAGE sql AS 'SELECT 7'
+          """)
+  void aSharedPlanObeysANewNameToo(String stored, String change) throws SQLException {
+    String write = "INSERT INTO t VALUES (%d, abs(1))";
+    try (Story story = new Story(false, WRITE)) {
+      story.writer.must("SET search_path = one@, two@, pg_catalog".replace("@", story.number));
+      story.change(
+          "CREATE TABLE two@.u (LIKE two@.t INCLUDING ALL); GRANT ALL ON two@.u TO team@;"
+              + "CREATE TABLE two@.w (LIKE two@.t INCLUDING ALL); GRANT ALL ON two@.w TO team@");
+      for (int id = 2; id < 12; id++) {
+        for (String table : id < 6 ? List.of("u", "w") : List.of("t")) {
+          story.writer.must(write.formatted(id).replace(" t ", " " + table + " "));
+        }
+      }
+      story.change(change);
+      story.writer.must(write.formatted(99));
+      assertThat(story.writer.run("SELECT v FROM t WHERE id = 99")).isEqualTo(stored);
+    }
+  }
+
   /** The proxy computes these values, and looks up what they name only then. */
   @ParameterizedTest
   @CsvSource(
