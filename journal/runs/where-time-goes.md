@@ -129,3 +129,17 @@ Its host withheld about two cores in the runs with a star, and next to none in t
 **Reads by key gained 1.6 times. Writes in batches gained no rate at all:** they save the proxy a third, but the engine and the log do as much as before.
 One PostgreSQL node made 185,400 reads, 66,800 inserts, and 6,738 and 7,687 of TPC-B. That was one run on the borrowed machine, whose host soon withheld eight cores. Turntable's run just before it made 52,400, 25,500, 807 and 3,846.
 So no ratio to PostgreSQL is established.
+
+## At 20,000 statements/s again, on a quiet machine
+
+2,000 tables, 9,000 connections and the real driver on all of them. Three runs of each build in turn, in which the host withheld next to nothing. No answer was wrong, and nothing was refused.
+
+| | 6652215cd | a4f7e0ac |
+| --- | --- | --- |
+| Short p99 before the move, ms | 7.3; 7.0; 7.0 | 7.5; 7.1; 6.8 |
+| Short p99 during it | 12.8; 10.9; 11.0 | 12.9; 11.7; 13.7 |
+| p99 within 1 s of a flip | 12.7; 14.8; 11.0 | 11.4; 20.2; 34.3 |
+| All nodes, µs a statement, from before the move to its end | 505; 505; 500 | 670; 660; 660 |
+| Of that, proxies | 185; 185; 180 | 270; 275; 270 |
+
+**A statement costs a quarter less, and the worse p99 in a move did not show again.** The earlier runs had other code, 600 connections and a noisy host, so they are not explained. The p99 still rises 1.6 times in a move, against M3's 1.5.

@@ -97,7 +97,8 @@ final class RestoreCommand implements Callable<Integer> {
     }
     System.out.printf(
         Locale.ROOT,
-        "Restored %s as of %s, at position %d. Start the cluster with: turntable up --dir %s%n",
+        "Restored %s as of %s, at position %d. The nodes are not running yet."
+            + " Start them with: turntable up --dir %s%n",
         count(backup.info().tables(), "table"),
         backup.info().takenAt(),
         backup.info().position(),
