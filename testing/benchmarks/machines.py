@@ -8,6 +8,7 @@ Describes a cluster for `turntable deploy`. A machine's KIND says which nodes it
   files     a blob node, and on the first two such machines a controller
   store     both of the last two
   relay     a relay
+KIND may also list roles, as in proxy+engine-a+engine-b. They share the machine evenly, with no room for a restart.
 """
 
 import collections
@@ -23,15 +24,23 @@ KINDS = {
     "store": {"catalog": 0.2, "blob": 0.08, "controller": 0.17},
     "relay": {"relay": 0.3},
 }
+SHARED_HEAPS = 0.65
 CONTROLLERS = 2
 SQL_PORT = 6432
+
+
+def roles_of(kind):
+    if kind in KINDS:
+        return KINDS[kind].items()
+    roles = kind.split("+")
+    return [(role, SHARED_HEAPS / len(roles)) for role in roles]
 
 
 def nodes_of(machines):
     numbers = collections.Counter()
     for machine in machines:
         host, zone, kind, gigabytes = machine.split(":")
-        for place, (role, share) in enumerate(KINDS[kind].items()):
+        for place, (role, share) in enumerate(roles_of(kind)):
             numbers[role] += 1
             if role == "controller" and numbers[role] > CONTROLLERS:
                 continue

@@ -1,0 +1,11 @@
+# The peak day with all its rows, and a thousand nodes
+
+## The questions, written before the machines were borrowed
+
+[The last runs in three zones](three-zones.md) had a tenth of the rows, and no writes in batches. Their move failed. One machine cannot say:
+
+1. With all the rows, what rate do the same 120 cores hold? We predict that the busiest row fills near 65,000/s.
+2. What slows the first seconds of a move, when every hop crosses a network?
+3. Does a move go on rightly through a lost zone, a restart of every node and a power cut on all catalog members?
+
+That takes 124 cores with five catalog members, and 48 for six generators.
