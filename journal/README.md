@@ -41,6 +41,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Row triggers in a piece](decisions/triggers-in-pieces.md)
 - [Showing layered tables to Iceberg's readers](decisions/iceberg-snapshots.md)
 - [Where an index's entries live](decisions/index-layout.md)
+- [Changing the hash that an index stores](decisions/two-index-forms.md)
 - [Joins pass their keys to scans](decisions/join-keys.md)
 - [Large transactions fold their parts](decisions/large-transactions.md)
 - [The layers of the dispatcher and the writer](decisions/layers-of-writing.md)

@@ -8,7 +8,7 @@ The hash could not simply change, since the catalog compares it between commits 
 Indexes on `jsonb` and arrays store it too, and at first kept the old one as well. Then 1,000 inserts into 60,000 rows with such a unique key took 3.4 s, against 0.08 s with short ids.
 So those indexes got a new fingerprint (22d70422), and that was taken back. A model tester upgraded a table of 1.5 million rows with such a key: the new writer read the whole table before its first insert,
 which stalled writes for 9 s and refused four. On a large table it would be hours. The cure is to keep the old index in use until a new one is built, after the cluster's version has risen.
-That is open, as `long-numbers-in-indexes`. `HashesTest` pins the stored hash, and `StoredHashesTest` opens the old indexes.
+That is what [two forms of one index](../../decisions/two-index-forms.md) now do. `HashesTest` pins both hashes, and `StoredHashesTest` opens the old indexes.
 
 **A join outlived its cancel.** With those keys the client got `57014`, but the engine kept a core. Only scans, calls and probes looked for a cancel, so any loop over rows that were already held was deaf:
 filling a hash table, sorting texts or documents, `ALL` over a long array, and every pass of a window. Each now counts its steps with `Effort`.

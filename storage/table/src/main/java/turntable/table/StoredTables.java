@@ -109,7 +109,9 @@ public final class StoredTables implements Tables, AutoCloseable {
       Settings settings,
       LongSupplier stopwatch) {
     this.settings = settings;
-    store = new FileStore(blobs, lakes, new SharedCache(settings.cacheBytes()), stopwatch);
+    store =
+        new FileStore(
+            blobs, lakes, new SharedCache(settings.cacheBytes()), stopwatch, catalog::version);
     history = new TableHistory(catalog, store);
     versions = new VersionCache(history, store.cache());
     upkeep = new Upkeep(history, store);
@@ -186,8 +188,11 @@ public final class StoredTables implements Tables, AutoCloseable {
     Contents contents = recent.find(version);
     if (contents != null
         && definition.isIndexed()
-        && !recent.schema(definition, schemas).indexes().areBuilt(contents.layers())) {
-      indexes.request(tableId, position);
+        && recent
+            .schema(definition, schemas)
+            .indexes()
+            .areDue(contents.layers(), store.clusterVersion())) {
+      indexes.request(tableId, position, () -> versions.refresh(tableId, position));
     }
     // A large change adds little to the tail, but may leave runs that every scan would have to
     // merge.

@@ -26,6 +26,7 @@ import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.net.Deadline;
+import turntable.net.Versions;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
@@ -41,7 +42,14 @@ final class Fixture implements AutoCloseable {
   static final long TABLE = 77;
   private static final Entry.Name NAME = new Entry.Name(Entry.Space.RELATION, 0, "t");
 
-  final LocalCatalog catalog = new LocalCatalog();
+  volatile int clusterVersion = Versions.THIS_BUILD.newest();
+  final LocalCatalog catalog =
+      new LocalCatalog() {
+        @Override
+        public int version() {
+          return clusterVersion;
+        }
+      };
   final AtomicLong gets = new AtomicLong();
   final AtomicLong bytesGot = new AtomicLong();
   final AtomicLong bytesPut = new AtomicLong();

@@ -6,14 +6,14 @@ public interface TypeCodec {
   int compare(Object left, Object right);
 
   /**
-   * Hashes so that values which compare equal, such as 1.0 and 1.00, agree. The same in every
-   * process of one build.
+   * Hashes so that values which compare equal, such as 1.0 and 1.00, agree. Indexes store it, so a
+   * change must give them a new form.
    */
   long hash(Object value);
 
   /**
-   * As {@link #hash}, but the same in every release, since indexes and the catalog store it. Long
-   * numbers that differ can share it.
+   * As {@link #hash}, but the same in every release, since older indexes and the catalog store it.
+   * Long numbers that differ can share it.
    */
   default long lastingHash(Object value) {
     return hash(value);

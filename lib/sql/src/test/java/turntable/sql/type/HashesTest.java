@@ -6,10 +6,8 @@ import java.math.BigInteger;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HashesTest {
   private record Clock(ZoneId timeZone, long transactionTime, long statementTime)
@@ -79,12 +77,21 @@ class HashesTest {
     assertThat(codec.lastingHash(read(codec, text))).isEqualTo(hash);
   }
 
-  @Test
-  @ExpectedToFail(value = "long-numbers-in-indexes", withExceptions = AssertionError.class)
-  void indexesTellLongNumbersApart() {
-    TypeCodec codec = codec(TypeKind.JSONB, false);
-    assertThat(codec.lastingHash(read(codec, "[7300000000000000001]")))
-        .isNotEqualTo(codec.lastingHash(read(codec, "[7300000000000000002]")));
+  /** Indexes store these from cluster version 7, so a change needs a new mark in TableIndexes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          JSONB   | false | {"id": [7300000000000000001, 1.5, "x"]} | 2573461071284513953
+          JSONB   | true  | {7300000000000000001}                   | -8746665071794286507
+          NUMERIC | true  | {36893488147419103233,1.5,NULL}         | -424989964860336668
+          BYTEA   | true  | {abcdefghijk}                           | 6467104658877836451
+          INET    | true  | {2001:db8::1}                           | -4575851988823968725
+          """)
+  void norDoThoseOfNewerIndexes(TypeKind kind, boolean array, String text, long hash) {
+    TypeCodec codec = codec(kind, array);
+    assertThat(codec.hash(read(codec, text))).isEqualTo(hash);
   }
 
   private static TypeCodec codec(TypeKind kind, boolean array) {

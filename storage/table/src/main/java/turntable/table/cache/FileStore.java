@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.net.EagerThreads;
 import turntable.net.TimeLimits;
+import turntable.net.Versions;
 import turntable.sql.SqlException;
 import turntable.sql.memory.Futures;
 import turntable.table.format.Decompressors;
@@ -61,6 +63,7 @@ public final class FileStore {
   private final SharedCache cache;
   private final ForeignFiles foreign;
   private final LongSupplier stopwatch;
+  private final IntSupplier clusterVersion;
   private final Decompressors decompressors = new Decompressors();
   private final Semaphore backgroundLoads = new Semaphore(BACKGROUND_LOADS);
   private final SecureRandom random = new SecureRandom();
@@ -84,10 +87,26 @@ public final class FileStore {
 
   public FileStore(
       BlobStore blobs, ForeignStores lakes, SharedCache cache, LongSupplier stopwatch) {
+    this(blobs, lakes, cache, stopwatch, Versions.THIS_BUILD::oldest);
+  }
+
+  /** One that is not told the {@code clusterVersion} writes what every version reads. */
+  public FileStore(
+      BlobStore blobs,
+      ForeignStores lakes,
+      SharedCache cache,
+      LongSupplier stopwatch,
+      IntSupplier clusterVersion) {
+    this.clusterVersion = clusterVersion;
     foreign = new ForeignFiles(this, lakes);
     this.stopwatch = stopwatch;
     this.blobs = blobs;
     this.cache = cache;
+  }
+
+  /** New files may use what this version of the cluster has. */
+  public int clusterVersion() {
+    return clusterVersion.getAsInt();
   }
 
   public SharedCache cache() {

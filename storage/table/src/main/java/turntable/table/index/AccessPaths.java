@@ -129,13 +129,27 @@ public final class AccessPaths {
     List<EntryRange> ranges = path.ranges();
     int counted = Math.min(ranges.size(), COUNTED_RANGES);
     long entries = 0;
-    for (Entries layer : entriesOf(path.index())) {
-      for (int i = 0; i < counted; i++) {
-        entries += layer.count(ranges.get((int) ((long) i * ranges.size() / counted)));
+    List<Entries> all = entriesOf(path.index());
+    for (int layer = 0; layer < all.size(); layer++) {
+      List<EntryRange> own = rangesIn(layer, path);
+      int sample = Math.min(own.size(), counted);
+      for (int i = 0; i < sample; i++) {
+        entries += all.get(layer).count(own.get((int) ((long) i * own.size() / sample)));
       }
     }
     // Seeking a range costs something even if it is empty.
     return counted == 0 ? 0 : Math.max(entries * ranges.size() / counted, ranges.size());
+  }
+
+  private List<EntryRange> rangesIn(int layer, IndexPath path) {
+    TableIndex form = path.index().formIn(layers.get(layer));
+    return (form.equals(path.index()) ? path : requireNonNull(IndexPath.of(form, restrictions)))
+        .ranges();
+  }
+
+  /** Whether a row has the same entry in every layer, as merging them by order needs. */
+  boolean hasOneForm(TableIndex index) {
+    return !index.isOlderIn(layers);
   }
 
   @Nullable HeldRows heldBy(TableIndex index) {
@@ -146,7 +160,7 @@ public final class AccessPaths {
     IndexGuides.load(store, index, layers);
     List<Entries> entries = new ArrayList<>(layers.size());
     for (Layer layer : layers) {
-      entries.add(requireNonNull(Entries.of(layer, index, schema, store)));
+      entries.add(requireNonNull(Entries.of(layer, index.formIn(layer), schema, store)));
     }
     return entries;
   }
@@ -163,7 +177,7 @@ public final class AccessPaths {
     }
     Found found = new Found(path.index(), heldBy(path.index()));
     for (int i = 0; i < all.size(); i++) {
-      for (EntryRange range : path.ranges()) {
+      for (EntryRange range : rangesIn(i, path)) {
         EntryCursor cursor = all.get(i).read(range, false);
         for (byte[] entry = cursor.next(); entry != null; entry = cursor.next()) {
           if (found.keys.size() == most) {

@@ -44,7 +44,7 @@ public record IndexBuilder(
    * The steps that {@link #complete} will report: two for each row in each index that it builds.
    */
   public long steps(Run run) {
-    return 2 * run.rows() * schema.indexes().lackingIn(run).size();
+    return 2 * run.rows() * schema.indexes().lackingIn(run, store.clusterVersion()).size();
   }
 
   /** For a run that a statement has just written, which fails if an index does. */
@@ -80,11 +80,10 @@ public record IndexBuilder(
       List<? extends Layer> inputs,
       LongConsumer progress,
       Consumer<RuntimeException> unbuilt) {
-    if (schema.indexes().fit(run)) {
+    if (schema.indexes().fit(run, store.clusterVersion())) {
       return run;
     }
     Queue<Run.Index> indexes = new ConcurrentLinkedQueue<>(run.indexes());
-    indexes.removeIf(stored -> !schema.indexes().has(stored.fingerprint()));
     Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
     LongConsumer steps =
         count -> {
@@ -94,7 +93,7 @@ public record IndexBuilder(
           progress.accept(count);
           EagerThreads.giveWay();
         };
-    List<TableIndex> lacking = schema.indexes().lackingIn(run);
+    List<TableIndex> lacking = schema.indexes().lackingIn(run, store.clusterVersion());
     AtomicInteger ended = new AtomicInteger();
     Consumer<TableIndex> attempt =
         index -> {
@@ -126,6 +125,8 @@ public record IndexBuilder(
           ? new CancellationException("the index was not built")
           : failures.remove();
     }
+    Run withAll = new Run(run.keyIds(), run.root(), List.copyOf(indexes));
+    indexes.removeIf(stored -> !schema.indexes().isRead(stored, withAll));
     return new Run(run.keyIds(), run.root(), List.copyOf(indexes));
   }
 

@@ -1,10 +1,7 @@
 package turntable.table.index;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
@@ -38,19 +35,13 @@ public record IndexCheck(FileStore store, Run run) {
     if (held.count != (stored.root() == null ? 0 : stored.root().rows())) {
       return "its entries do not add up to its count";
     }
-    for (TableIndex index : schema == null ? List.<TableIndex>of() : schema.indexes().all()) {
-      if (index.fingerprint() == stored.fingerprint()) {
-        Tally due = new Tally();
-        index.entries(
-            run,
-            requireNonNull(schema),
-            store,
-            false,
-            (_, entry, _) -> due.add(entry.array(), entry.size()),
-            _ -> {});
-        return due.count == held.count && due.sum == held.sum ? null : "it does not match the rows";
-      }
+    TableIndex index = schema == null ? null : schema.indexes().find(stored.fingerprint());
+    if (schema == null || index == null) {
+      return null;
     }
-    return null;
+    Tally due = new Tally();
+    index.entries(
+        run, schema, store, false, (_, entry, _) -> due.add(entry.array(), entry.size()), _ -> {});
+    return due.count == held.count && due.sum == held.sum ? null : "it does not match the rows";
   }
 }

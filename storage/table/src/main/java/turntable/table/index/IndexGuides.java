@@ -125,7 +125,8 @@ public record IndexGuides(FileStore store, long tableId, long position, Schema s
   }
 
   /** Fills the cache from the guide to these layers, if the index has not been read lately. */
-  public static void load(FileStore store, TableIndex index, List<Layer> layers) {
+  public static void load(FileStore store, TableIndex wanted, List<Layer> layers) {
+    TableIndex index = layers.isEmpty() ? wanted : wanted.formIn(layers.getLast());
     Run.Index stored =
         !layers.isEmpty() && layers.getLast() instanceof Run oldest
             ? oldest.index(index.fingerprint())

@@ -13,6 +13,7 @@ import turntable.sql.SqlException;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
@@ -21,8 +22,15 @@ import turntable.sql.type.Types;
  * that never begin those of another value. Equal values, such as 1.0 and 1.00, get equal bytes.
  *
  * @param nullTest the computed field that says whether it is NULL, or -1 if it never is
+ * @param fullHash whether it keeps a hash of all a value's digits, in place of the lasting one
  */
-record KeyPart(int field, int nullTest, SqlType type, boolean descending, boolean nullsFirst) {
+record KeyPart(
+    int field,
+    int nullTest,
+    SqlType type,
+    boolean descending,
+    boolean nullsFirst,
+    boolean fullHash) {
   /** The first byte of any value but NULL, which is one byte below or above it. */
   static final int PRESENT = 1;
 
@@ -36,6 +44,20 @@ record KeyPart(int field, int nullTest, SqlType type, boolean descending, boolea
   private static final int CUT = 2;
   private static final BigInteger MICROS_PER_DAY = BigInteger.valueOf(86_400_000_000L);
   private static final long DAYS_PER_MONTH = 30;
+
+  KeyPart(int field, int nullTest, SqlType type, boolean descending, boolean nullsFirst) {
+    this(field, nullTest, type, descending, nullsFirst, false);
+  }
+
+  /** The part with the full hash, if its values can share their lasting hashes by the thousand. */
+  KeyPart rehashed() {
+    boolean shares =
+        switch (type.kind()) {
+          case JSONB, NUMERIC, BYTEA, INET, RECORD -> !isOrdered();
+          default -> false;
+        };
+    return new KeyPart(field, nullTest, type, descending, nullsFirst, shares);
+  }
 
   /** Other types are kept as their hashes, which serve equality alone. */
   boolean isOrdered() {
@@ -66,7 +88,7 @@ record KeyPart(int field, int nullTest, SqlType type, boolean descending, boolea
     out.add(PRESENT);
     int start = out.size();
     boolean exact = isOrdered();
-    switch (exact ? value : Types.codec(type).lastingHash(value)) {
+    switch (exact ? value : hash(value)) {
       case Long number -> out.addNumber(number);
       case String text -> exact = writeBytes(significant(text).getBytes(UTF_8), out);
       case byte[] bytes -> exact = writeBytes(bytes, out);
@@ -95,6 +117,11 @@ record KeyPart(int field, int nullTest, SqlType type, boolean descending, boolea
     }
     direct(out, start);
     return exact;
+  }
+
+  private long hash(Object value) {
+    TypeCodec codec = Types.codec(type);
+    return fullHash ? codec.hash(value) : codec.lastingHash(value);
   }
 
   /** Where the bytes of a value end, given where they start. */

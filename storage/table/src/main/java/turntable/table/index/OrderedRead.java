@@ -81,7 +81,7 @@ public final class OrderedRead implements OrderedRows {
       Wanted wanted) {
     Match best = null;
     for (IndexPath path : paths.all()) {
-      Match match = match(path, restrictions, wanted);
+      Match match = paths.hasOneForm(path.index()) ? match(path, restrictions, wanted) : null;
       if (match != null
           && (best == null
               || (match.whole && !best.whole && path.promise() == best.path.promise()))) {

@@ -91,8 +91,13 @@ public final class TableIndex {
   private final @Nullable Evaluator condition;
   private final int slots;
   private final boolean computes;
+  private final @Nullable TableIndex olderForm;
 
-  /** Columns in expressions have their fields as ids. Without a condition, its field is -1. */
+  /**
+   * Columns in expressions have their fields as ids. Without a condition, its field is -1.
+   *
+   * @param olderForm the same index as release a4f7e0ac stores it, if that has other hashes
+   */
   TableIndex(
       Definition.Index declared,
       long fingerprint,
@@ -102,7 +107,9 @@ public final class TableIndex {
       @Nullable Expr condition,
       int conditionField,
       List<Column> primaryKey,
-      List<Column> included) {
+      List<Column> included,
+      @Nullable TableIndex olderForm) {
+    this.olderForm = olderForm;
     this.declared = declared;
     this.fingerprint = fingerprint;
     this.unique = unique;
@@ -146,6 +153,25 @@ public final class TableIndex {
 
   public long fingerprint() {
     return fingerprint;
+  }
+
+  @Nullable TableIndex olderForm() {
+    return olderForm;
+  }
+
+  /** The form in which a layer has its entries. Keys that are sought there must be made by it. */
+  public TableIndex formIn(Layer layer) {
+    return olderForm != null
+            && layer instanceof turntable.table.layer.Run run
+            && run.index(fingerprint) == null
+            && run.index(olderForm.fingerprint) != null
+        ? olderForm
+        : this;
+  }
+
+  /** Whether any of the layers has it only in its older form. */
+  boolean isOlderIn(List<? extends Layer> layers) {
+    return olderForm != null && layers.stream().anyMatch(layer -> !equals(formIn(layer)));
   }
 
   /** Its key's values, and its condition. */

@@ -2,6 +2,7 @@ package turntable.table.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -44,6 +45,11 @@ import turntable.table.layer.Run;
 
 /** The indexes of a definition: one for each unique key, and then the declared ones. */
 public final class TableIndexes {
+  /** Makes one index in each of its stored forms. */
+  private interface Form {
+    TableIndex of(String mark, List<KeyPart> parts, @Nullable TableIndex older);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(TableIndexes.class);
 
   /**
@@ -51,6 +57,12 @@ public final class TableIndexes {
    * over a domain could hold the wrong columns.
    */
   private static final String RECOMPUTED = "domain";
+
+  /** Marks the form whose hashes tell long numbers apart. */
+  private static final String REHASHED = "H";
+
+  /** The cluster version from which every node reads that form. */
+  private static final int REHASHED_SINCE = 7;
 
   private final List<TableIndex> all = new ArrayList<>();
 
@@ -163,23 +175,26 @@ public final class TableIndexes {
     if (!fixed) {
       meaning.append("L").append(labelsOf(table));
     }
-    long fingerprint = digest(meaning.toString());
-    for (TableIndex known : all) {
-      if (known.fingerprint() == fingerprint) {
-        return known;
-      }
+    List<KeyPart> rehashed = parts.stream().map(KeyPart::rehashed).toList();
+    TableIndex known = find(digest(meaning + (rehashed.equals(parts) ? "" : REHASHED)));
+    if (known != null) {
+      return known;
     }
-    all.add(
-        new TableIndex(
-            declared,
-            fingerprint,
-            unique,
-            parts,
-            values,
-            condition,
-            condition == null ? -1 : fieldOf(condition),
-            primaryKey,
-            included));
+    Form form =
+        (mark, keyParts, older) ->
+            new TableIndex(
+                declared,
+                digest(meaning + mark),
+                unique,
+                keyParts,
+                values,
+                condition,
+                condition == null ? -1 : fieldOf(condition),
+                primaryKey,
+                included,
+                older);
+    TableIndex first = form.of("", parts, null);
+    all.add(rehashed.equals(parts) ? first : form.of(REHASHED, rehashed, first));
     if (fixed) {
       serving.add(all.getLast());
     }
@@ -311,12 +326,18 @@ public final class TableIndexes {
     return serving;
   }
 
-  boolean has(long fingerprint) {
-    return find(fingerprint) != null;
+  /** An index in either of its forms. */
+  @Nullable TableIndex find(long fingerprint) {
+    return all.stream()
+        .flatMap(index -> Stream.concat(Stream.of(index), Stream.ofNullable(index.olderForm())))
+        .filter(index -> index.fingerprint() == fingerprint)
+        .findAny()
+        .orElse(null);
   }
 
-  @Nullable TableIndex find(long fingerprint) {
-    return all.stream().filter(index -> index.fingerprint() == fingerprint).findAny().orElse(null);
+  /** Whether an index that a run stores is one of these, in the form that readers take. */
+  boolean isRead(Run.Index stored, Run run) {
+    return all.stream().anyMatch(index -> index.formIn(run).fingerprint() == stored.fingerprint());
   }
 
   public TableIndex of(Definition.Key uniqueKey) {
@@ -328,15 +349,33 @@ public final class TableIndexes {
     return key.computed() != null ? key.computed() : key.columnIds();
   }
 
-  /** Those that a run should store, and does not. */
-  List<TableIndex> lackingIn(Run run) {
-    return all.stream().filter(index -> !isBuilt(index, List.of(run))).toList();
+  /** Those that a run should store and does not, in the forms that this version allows. */
+  List<TableIndex> lackingIn(Run run, int clusterVersion) {
+    return all.stream()
+        .filter(index -> isDue(index, List.of(run), clusterVersion))
+        .map(index ->
+            clusterVersion >= REHASHED_SINCE ? index : requireNonNullElse(index.olderForm(), index))
+        .toList();
+  }
+
+  /** Whether an index is to be built for these layers, or built again in its newer form. */
+  public boolean areDue(List<? extends Layer> layers, int clusterVersion) {
+    for (TableIndex index : all) {
+      if (isDue(index, layers, clusterVersion)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isDue(TableIndex index, List<? extends Layer> layers, int clusterVersion) {
+    return !isBuilt(index, layers) || (clusterVersion >= REHASHED_SINCE && index.isOlderIn(layers));
   }
 
   /** Whether a run stores the indexes that it should, and no others. */
-  public boolean fit(Run run) {
-    return areBuilt(List.of(run))
-        && run.indexes().stream().allMatch(stored -> has(stored.fingerprint()));
+  public boolean fit(Run run, int clusterVersion) {
+    return !areDue(List.of(run), clusterVersion)
+        && run.indexes().stream().allMatch(stored -> isRead(stored, run));
   }
 
   public boolean areBuilt(List<? extends Layer> layers) {
@@ -352,7 +391,7 @@ public final class TableIndexes {
     for (Layer layer : layers) {
       if (layer instanceof Run run
           && run.needsStoredIndexes()
-          && run.index(index.fingerprint()) == null) {
+          && run.index(index.formIn(run).fingerprint()) == null) {
         return false;
       }
     }

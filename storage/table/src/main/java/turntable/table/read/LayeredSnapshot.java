@@ -207,7 +207,14 @@ public final class LayeredSnapshot implements Snapshot {
     IndexGuides.load(store, index, layers);
     Set<Object[]> keys = new TreeSet<>(schema.order()::compare);
     for (Layer layer : layers) {
-      List<Object[]> indexed = AccessPaths.byUniqueKey(store, schema, layer, index, key);
+      TableIndex form = index.formIn(layer);
+      List<Object[]> indexed =
+          AccessPaths.byUniqueKey(
+              store,
+              schema,
+              layer,
+              form,
+              form.equals(index) ? key : AccessPaths.keyOf(form, values));
       keys.addAll(
           indexed != null
               ? indexed

@@ -56,9 +56,13 @@ public final class IndexUpkeep implements AutoCloseable {
     history = upkeep.history();
   }
 
-  /** Starts the table's build unless it is under way. Never blocks. */
-  public void request(long tableId, long position) {
-    Build _ = start(tableId, position);
+  /**
+   * Starts the table's build unless it is under way. Never blocks.
+   *
+   * @param whenBuilt runs at the end of a build that this call starts
+   */
+  public void request(long tableId, long position, Runnable whenBuilt) {
+    Build _ = start(tableId, position, whenBuilt);
   }
 
   /**
@@ -70,7 +74,7 @@ public final class IndexUpkeep implements AutoCloseable {
     if (build == null && unfitRuns(flushed(tableId, position)).isEmpty()) {
       return true;
     }
-    build = build != null ? build : start(tableId, position);
+    build = build != null ? build : start(tableId, position, () -> {});
     return Transport.await(
             build.ended.copy().completeOnTimeout(false, wait.toNanos(), TimeUnit.NANOSECONDS))
         && unfitRuns(flushed(tableId, position)).isEmpty();
@@ -83,11 +87,12 @@ public final class IndexUpkeep implements AutoCloseable {
         .toList();
   }
 
-  private Build start(long tableId, long position) {
+  private Build start(long tableId, long position, Runnable whenBuilt) {
     return builds.computeIfAbsent(
         tableId,
         _ -> {
           Build build = new Build(tableId, position);
+          var _ = build.ended.thenRunAsync(whenBuilt, threads);
           threads.execute(build::run);
           return build;
         });
@@ -117,12 +122,15 @@ public final class IndexUpkeep implements AutoCloseable {
     }
   }
 
-  private static List<Run> unfitRuns(Optional<TableLog> log) {
+  private List<Run> unfitRuns(Optional<TableLog> log) {
     if (log.isEmpty()) {
       return List.of();
     }
     TableIndexes indexes = Upkeep.schemaOf(log.get()).indexes();
-    return Checkpoint.of(log.get()).runs().stream().filter(run -> !indexes.fit(run)).toList();
+    int version = upkeep.store().clusterVersion();
+    return Checkpoint.of(log.get()).runs().stream()
+        .filter(run -> !indexes.fit(run, version))
+        .toList();
   }
 
   private final class Build {

@@ -24,6 +24,7 @@ import turntable.sql.SqlException;
 import turntable.sql.memory.MemoryAccount;
 import turntable.table.TableHistory;
 import turntable.table.cache.FileStore;
+import turntable.table.cache.ForeignStores;
 import turntable.table.cache.SharedCache;
 import turntable.table.format.Checkpoint;
 
@@ -85,7 +86,13 @@ public final class TailFlusher implements AutoCloseable {
 
   public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes, Writers writers) {
     this.writers = writers;
-    FileStore store = new FileStore(blobs, new SharedCache(CACHE_BYTES));
+    FileStore store =
+        new FileStore(
+            blobs,
+            ForeignStores.NONE,
+            new SharedCache(CACHE_BYTES),
+            System::nanoTime,
+            catalog::version);
     history = new TableHistory(catalog, store);
     upkeep = new Upkeep(history, store);
     this.totalBytes = totalBytes;
