@@ -286,7 +286,8 @@
       </build>
     </profile>
     <profile>
-      <!-- Real Spark as engine B, and its tests. -->
+      <!-- Real Spark as engine B, and its tests. Off, since Spark is a large download that the built-in engines do
+           not need. Turn it on to run or change that engine. See journal/decisions/real-spark.md. -->
       <id>spark</id>
       <modules>
         <module>spark/spark-pack</module>

@@ -104,6 +104,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Sequences keep their value in the catalog](decisions/sequences-by-value.md)
 - [SERIALIZABLE as reads that the log checks](decisions/serializable.md)
 - [Settings are checked by one table](decisions/settings-table.md)
+- [What is off by default](decisions/switches.md)
 - [Several writes in one statement](decisions/several-writes.md)
 - [Pollers that serve every loop](decisions/shared-pollers.md)
 - [Simulating blocking code without changing it](decisions/simulation.md)

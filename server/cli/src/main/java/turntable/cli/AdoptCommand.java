@@ -94,6 +94,11 @@ final class AdoptCommand implements Callable<Integer> {
           "On a shared path, read files anywhere below this, beside a table's own folder.")
   private @Nullable Path root;
 
+  /**
+   * Needs no right to write to the lake's catalog. Off, since snapshot expiry could then delete the
+   * table's files. Turn it on if you cannot write there, and have stopped expiry. See
+   * journal/decisions/switches.md.
+   */
   @Option(
       names = "--untagged",
       description = "With --take-over: set no tag in the catalog. You must then stop its expiry.")

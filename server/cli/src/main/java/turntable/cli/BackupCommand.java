@@ -46,6 +46,11 @@ final class BackupCommand implements Callable<Integer> {
             "Copy only what this earlier backup lacks, and share its other files by hard links.")
     private @Nullable Path since;
 
+    /**
+     * Cuts what a lost cluster loses to about the last second; its cost to the p99 was not
+     * measured. Off, since it needs a place outside the cluster. Turn it on wherever the rows
+     * cannot be replaced. See journal/decisions/continuous-backup.md.
+     */
     @Option(
         names = "--continuous",
         description = "Return once BACKUP can be restored. The cluster then keeps it current.")

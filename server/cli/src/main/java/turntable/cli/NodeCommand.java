@@ -57,6 +57,9 @@ final class NodeCommand {
               defaultValue = "120",
               description = "Kill it after this long; ${DEFAULT-VALUE} by default.")
           int seconds,
+      // Lets a script stop a member whatever the others' state. Off, since the cluster may then
+      // need a forced recovery. Turn it on to take a machine away for good, or in a drill. See
+      // journal/decisions/switches.md.
       @Option(
               names = "--force",
               description =

@@ -44,6 +44,10 @@ final class RestartCommand implements Callable<Integer> {
           "How long to wait for a replaced process to finish its work. It is then left to finish by itself.")
   private int seconds = 10;
 
+  /**
+   * Bounds how long old processes stay. Off, since it fails the work that they still have. Turn it
+   * on when the old build must be gone by a certain time. See journal/decisions/switches.md.
+   */
   @Option(
       names = "--cut",
       description =

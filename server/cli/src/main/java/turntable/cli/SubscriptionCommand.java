@@ -46,10 +46,16 @@ final class SubscriptionCommand {
           "Compare every row, make the source read-only, end its sessions, apply its last changes, and copy its sequences.")
   int cutOver(
       @Parameters(paramLabel = "NAME") String name,
+      // Needs no right to change the source. Off, since nothing then stops a late write there from
+      // being lost. Turn it on if the cutover says that it cannot stop the writers. See
+      // journal/bugs/subscriptions/definitions-past-cutover.md.
       @Option(
               names = "--writers-stopped",
               description = "Leave the source as it is: you have stopped its writers.")
           boolean writersStopped,
+      // Spares reading every row on both sides. Off, since that is the only proof that no change
+      // was missed. Turn it on if some tables are meant to differ. See
+      // journal/bugs/subscriptions/cutover-without-proof.md.
       @Option(
               names = "--uncompared",
               description =

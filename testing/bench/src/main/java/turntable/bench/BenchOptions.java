@@ -75,6 +75,10 @@ public final class BenchOptions {
   @Option(names = "--before", description = "Seconds of timed traffic before the move.")
   int before = 30;
 
+  /**
+   * Times many more flips than one move has. Off, since a real move goes one way once. Set it when
+   * the move is too short to give a tail. See journal/decisions/switches.md.
+   */
   @Option(
       names = "--during",
       description = "Keep moving the tables back and forth for at least this many seconds.")
@@ -83,6 +87,10 @@ public final class BenchOptions {
   @Option(names = "--after", description = "Seconds of timed traffic after the move.")
   int after = 15;
 
+  /**
+   * Shows what is still served beyond capacity. Off, since it lengthens the run and provokes
+   * refusals. Set it after a change to admission. See journal/decisions/admission.md.
+   */
   @Option(names = "--overload", description = "Seconds at twice the rate, after the move.")
   int overload;
 
@@ -106,6 +114,10 @@ public final class BenchOptions {
   @Option(names = "--move", description = "a, b, or none for a server that is not Turntable.")
   Destination move = Destination.B;
 
+  /**
+   * Tests flips with no waves and no preloading. Off, since operators use a migration. Turn it on
+   * to time the flips by themselves. See journal/decisions/switches.md.
+   */
   @Option(
       names = "--one-by-one",
       description = "Move the tables by a burst of ALTER TABLE statements, with no migration.")

@@ -12,6 +12,11 @@ import turntable.sql.syntax.Statement;
 
 /** The WITH clause of CREATE SUBSCRIPTION. */
 final class SubscriptionOptions {
+  /**
+   * With accept_collation, a source's text may have a collation other than C. Off, since that text
+   * then sorts otherwise here. Turn it on if no client relies on its order. See
+   * journal/decisions/switches.md.
+   */
   private static final Map<String, Boolean> SWITCHES =
       Map.of("enabled", true, "copy_data", true, "create_slot", true, "accept_collation", false);
 

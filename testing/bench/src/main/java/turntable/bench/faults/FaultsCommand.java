@@ -79,6 +79,10 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--port", description = "The first of the hundred ports that the cluster takes.")
   private int port = 6500;
 
+  /**
+   * Also tests the way through relays. Off, since small clusters have none. Set it after a change
+   * to relays or read points. See journal/decisions/relays.md.
+   */
   @Option(
       names = "--relays",
       description =
