@@ -56,7 +56,7 @@ class LongNumbersTest {
   void runsOfBothFormsServeTogetherUntilTheOlderAreBuiltAgain() {
     fixture.clusterVersion = RELEASED_VERSION;
     load(0, 20_000);
-    fixture.clusterVersion++;
+    fixture.clusterVersion = RELEASED_VERSION + 1;
     load(20_000, 23_000);
     assertThat(fingerprints()).hasSize(2).endsWith(RELEASED_FINGERPRINT);
     assertFinds(7, 19_999, 20_000, 22_999);
@@ -72,7 +72,7 @@ class LongNumbersTest {
     load(0, 3000);
     StoredTables writer = fixture.node();
     fixture.latest(writer);
-    fixture.clusterVersion++;
+    fixture.clusterVersion = RELEASED_VERSION + 1;
     fixture.commit(
         writer,
         new Change.Rows(List.of(new Row(3000, 2, false, new Object[] {3000L, body(3000)}))));
