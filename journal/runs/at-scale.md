@@ -8,4 +8,4 @@
 2. What slows the first seconds of a move, when every hop crosses a network?
 3. Does a move go on rightly through a lost zone, a restart of every node and a power cut on all catalog members?
 
-That takes 124 cores with five catalog members, and 48 for six generators.
+That takes 128 cores with five catalog members, and 48 for six generators.
