@@ -9,3 +9,13 @@
 3. Does a move go on rightly through a lost zone, a restart of every node and a power cut on all catalog members?
 
 That takes 128 cores with five catalog members, and 48 for six generators.
+
+## The questions for a thousand nodes
+
+The last such run is [four releases old](thousand-machines.md). A small cluster cannot say:
+
+4. Do batches work when each of 200 proxies has 690 engine nodes to send to, and a batch holds one statement?
+5. What rate holds on the ordinary day, through a move? We predict that the busiest row fills near 20,000/s, as before.
+6. Is every answer right while proxies are frozen and cut off, the leader dies, and 5% of the machines fail at once?
+
+Five nodes share each machine of 3 cores, so that takes about 680 cores with the generators.
