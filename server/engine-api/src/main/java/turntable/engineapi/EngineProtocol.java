@@ -101,8 +101,23 @@ public final class EngineProtocol {
    *
    * @param stalled those of the open ones that a fault or a moving queue is holding up
    * @param moved for those whose sessions have gone to another proxy, where to ask from now on
+   * @param mishaps for those of the open ones that have had any
    */
-  public record StillOpen(long[] open, long[] stalled, Map<Long, Address> moved) {}
+  public record StillOpen(
+      long[] open, long[] stalled, Map<Long, Address> moved, Map<Long, Mishaps> mishaps) {}
+
+  /**
+   * The latest ways in which an owner and its writers may have come to disagree about its locks.
+   *
+   * @param givenUp the requests that it has cancelled, or whose replies it no longer awaits
+   * @param unanswered the steps whose replies never came. Their locks may be held all the same.
+   * @param releases those that it has sent, which may not have arrived
+   * @param strays the writes that went to another writer than the one known to have its locks
+   */
+  public record Mishaps(
+      List<Long> givenUp, List<Integer> unanswered, List<Release> releases, List<Long> strays) {
+    public static final Mishaps NONE = new Mishaps(List.of(), List.of(), List.of(), List.of());
+  }
 
   public record Takeover(Request.Target target, Definition.Table definition) {}
 

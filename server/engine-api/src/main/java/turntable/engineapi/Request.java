@@ -45,6 +45,16 @@ public record Request(
     return work instanceof RunPiece || work instanceof KeyedWrite;
   }
 
+  /** The step under which it takes locks, or zero. */
+  public int step() {
+    return switch (work) {
+      case Write write -> write.step();
+      case LockTable lock -> lock.step();
+      case Seal seal -> seal.step();
+      default -> 0;
+    };
+  }
+
   /** For a log. */
   public String summary() {
     return "request "

@@ -73,6 +73,7 @@ public final class Job {
   private final ChanceLog chances = new ChanceLog();
   private final boolean reads;
   private final boolean early;
+  private final boolean reclaims;
   private final AtomicLong worked = new AtomicLong();
 
   /**
@@ -117,6 +118,7 @@ public final class Job {
     this.patienceNanos = request.patienceNanos();
     this.reads = request.work() instanceof Request.Read;
     this.early = request.work() instanceof Request.Read read && read.call().isEarly();
+    this.reclaims = request.work() instanceof Request.Reclaim;
     if (request.work() instanceof Request.Recall) {
       memory.setStanding(Standing.COMMITTED);
     } else if (!reads && !(request.work() instanceof Request.Write write && write.step() <= 1)) {
@@ -130,6 +132,11 @@ public final class Job {
 
   public boolean onlyReads() {
     return reads;
+  }
+
+  /** Whether it takes locks again that its owner has had before. */
+  public boolean reclaims() {
+    return reclaims;
   }
 
   public long owner() {

@@ -68,8 +68,8 @@ public final class Writer {
 
   public Writer(Services services, Address self) {
     this.services = services;
-    this.waits = new Waits(services, self);
     this.transactions = new Transactions(services, self);
+    this.waits = new Waits(services, self, transactions::release);
     this.leases =
         new SequenceLeases(services.catalog(), services.transport(), services.ids(), self);
     this.pieces = new Pieces(services, transactions, waits, self, leases);

@@ -233,6 +233,11 @@ public final class Claims {
     return null;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  Stream<Integer> stepEndingWith(CompletableFuture<Void> end) {
+    return claims.stream().filter(claim -> claim.gone == end).map(claim -> claim.step);
+  }
+
   List<Region> of(Holder holder) {
     return claims.stream()
         .filter(claim -> claim.holder == holder)

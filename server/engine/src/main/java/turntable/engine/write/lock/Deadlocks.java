@@ -6,7 +6,6 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.WaitReports;
 import turntable.engineapi.WaitReports.Edge;
 import turntable.engineapi.WaitReports.Source;
-import turntable.engineapi.WaitReports.Verdict;
 import turntable.net.Address;
 
 /**
@@ -33,10 +32,12 @@ final class Deadlocks {
   }
 
   /** A verdict for each edge, or none if the detector does not answer. */
-  List<Verdict> report(List<Edge> edges) {
+  WaitReports.Verdicts report(List<Edge> edges, List<WaitReports.Confirmation> confirmations) {
     boolean news = reported || !edges.isEmpty();
     reported = !edges.isEmpty();
-    return news ? reports.send(services.catalog().fleet(), edges, List.of()).join() : List.of();
+    return news
+        ? reports.send(services.catalog().fleet(), edges, List.of(), confirmations).join()
+        : WaitReports.Verdicts.NONE;
   }
 
   static Edge edge(long id, long waiter, long companion, Waiting.Blockers blockers) {

@@ -44,11 +44,7 @@ final class Lines {
     void await(CompletableFuture<Void> gone, Holder blocker, Waiting waiting) {
       standBehind(gone);
       Deadline longWait = Deadline.after(Duration.ofNanos(Lock.LONG_TURN_NANOS));
-      locks.await(
-          place.holder(),
-          gone,
-          () -> new Waiting.Blockers(gone.isDone() ? List.of() : List.of(blocker), List.of()),
-          waiting);
+      locks.await(place.holder(), gone, new Behind(locks, place.holder(), gone, blocker), waiting);
       // After a flip the fence would turn one after another away, and they would race.
       if (longWait.passed() && !locks.hasJustPassedFence() && leadsOthers()) {
         locks.requireCurrent();
@@ -135,6 +131,28 @@ final class Lines {
         }
         movedOn.complete(null);
       }
+    }
+  }
+
+  /** {@code gone} belongs to one of the blocker's claims or holds. */
+  private record Behind(Locks locks, Holder waiter, CompletableFuture<Void> gone, Holder blocker)
+      implements Waiting.Cause {
+    @Override
+    public Waiting.Blockers blockers() {
+      return new Waiting.Blockers(gone.isDone() ? List.of() : List.of(blocker), List.of());
+    }
+
+    @Override
+    public List<Integer> stepsOf(Holder blocker) {
+      return Stream.concat(
+              locks.claims().stepEndingWith(gone),
+              locks.stepsHolding(blocker, hold -> hold.endsWith(gone)).stream())
+          .toList();
+    }
+
+    @Override
+    public boolean followsLoss(boolean strayed) {
+      return locks.hasLostLocks(waiter, strayed);
     }
   }
 

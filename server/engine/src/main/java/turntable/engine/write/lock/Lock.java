@@ -50,6 +50,11 @@ final class Lock {
       return gone != null || (!lock.waiters.isEmpty() && lock.isWantedAgainst(holder, mode));
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    boolean endsWith(CompletableFuture<Void> end) {
+      return end == gone;
+    }
+
     CompletableFuture<Void> gone() {
       if (gone == null) {
         gone = uses == 0 ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();

@@ -437,6 +437,17 @@ public final class Locks {
             }
 
             @Override
+            public List<Integer> stepsOf(Holder blocker) {
+              return stepsHolding(
+                  blocker, hold -> hold.lock == lock && hold.mode.blocks(waiter.mode()));
+            }
+
+            @Override
+            public boolean followsLoss(boolean strayed) {
+              return hasLostLocks(holder, strayed);
+            }
+
+            @Override
             public void passQueue() {
               try (var _ = guard.hold()) {
                 lock.promote(waiter);
@@ -464,6 +475,27 @@ public final class Locks {
           dropIfFree(lock);
         }
       }
+    }
+  }
+
+  List<Integer> stepsHolding(Holder holder, Predicate<Lock.Hold> which) {
+    try (var _ = guard.hold()) {
+      return holder.uses.stream()
+          .filter(use -> which.test(use.hold()))
+          .map(Holder.Use::step)
+          .toList();
+    }
+  }
+
+  /**
+   * Whether its transaction's locks were taken away or left behind, and have not been reclaimed.
+   */
+  boolean hasLostLocks(Holder holder, boolean strayed) {
+    try (var _ = guard.hold()) {
+      return holder.kept.stream().allMatch(part -> part.id() == Holder.UNSTAGED)
+          && (strayed
+              || revocations.revoked().stream()
+                  .anyMatch(lost -> lost.transaction() == holder.transaction));
     }
   }
 

@@ -41,6 +41,19 @@ public interface Waiting {
   interface Cause {
     Blockers blockers();
 
+    /** The steps in which a blocker took what is in the way. */
+    default List<Integer> stepsOf(Holder blocker) {
+      return List.of();
+    }
+
+    /**
+     * Whether the waiter may be asking for a lock that it has lost. It has {@code strayed} if it
+     * took the table's earlier locks at another writer.
+     */
+    default boolean followsLoss(boolean strayed) {
+      return false;
+    }
+
     default void passQueue() {}
 
     default boolean isTableLock() {

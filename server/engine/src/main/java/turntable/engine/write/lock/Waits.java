@@ -2,6 +2,7 @@ package turntable.engine.write.lock;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +92,7 @@ public final class Waits {
   }
 
   private final Deadlocks deadlocks;
+  private final Confirmations confirmations;
   private final CatalogWatch catalog;
   private final Map<Long, Wait> byRequest = new ConcurrentHashMap<>();
   private final AtomicBoolean looking = new AtomicBoolean();
@@ -99,7 +102,9 @@ public final class Waits {
   /** Only the looking thread uses it. */
   private long lastId;
 
-  public Waits(Services services, Address self) {
+  /** {@code release} takes in a proxy's word that has been missed. */
+  public Waits(Services services, Address self, Consumer<EngineProtocol.Release> release) {
+    this.confirmations = new Confirmations(services.transport(), release);
     this.deadlocks = new Deadlocks(services, self);
     this.catalog = new CatalogWatch(services.catalog());
   }
@@ -255,18 +260,25 @@ public final class Waits {
             .map(wait -> wait.tableId)
             .collect(Collectors.toSet());
     long took = System.nanoTime() - start;
-    List<WaitReports.Verdict> verdicts = deadlocks.report(edges);
-    for (int i = 0; i < verdicts.size(); i++) {
+    heed(deadlocks.report(edges, confirmations.take()), waits);
+    return took;
+  }
+
+  private void heed(WaitReports.Verdicts verdicts, List<Wait> waits) {
+    for (int i = 0; i < verdicts.byEdge().size(); i++) {
       Wait wait = waits.get(i);
-      WaitReports.Verdict verdict = verdicts.get(i);
-      if (verdict == WaitReports.Verdict.DEADLOCK) {
-        wait.event.completeExceptionally(
-            new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected"));
-      } else if (verdict == WaitReports.Verdict.PASS_QUEUE) {
-        wait.cause.passQueue();
+      WaitReports.Verdict verdict = verdicts.byEdge().get(i);
+      switch (verdict) {
+        case DEADLOCK, DEADLOCK_BY_FAILURE ->
+            wait.event.completeExceptionally(WaitReports.errorOf(verdict));
+        case PASS_QUEUE -> wait.cause.passQueue();
+        case WAIT -> {}
+      }
+      if (!wait.event.isDone()
+          && Arrays.stream(verdicts.suspects()).anyMatch(id -> id == wait.id)) {
+        confirmations.seek(wait.id, verdicts.receipt(), wait.job, wait.cause);
       }
     }
-    return took;
   }
 
   private void excuse(Wait wait, @Nullable Holder holder) {

@@ -116,6 +116,6 @@ public final class Pieces {
   /** A batch's locks may pass to another writer, which asks about them as it would ask a proxy. */
   public EngineProtocol.StillOpen stillOpen(long[] owners) {
     long[] open = Arrays.stream(owners).filter(context.borrowers()::contains).toArray();
-    return new EngineProtocol.StillOpen(open, open, Map.of());
+    return new EngineProtocol.StillOpen(open, open, Map.of(), Map.of());
   }
 }

@@ -86,6 +86,7 @@ public final class Exchange {
   private volatile boolean cancelSent;
   private Consumer<Reply.Drew> draws = _ -> {};
   private Function<Supplier<Exchange>, Exchange> fetching = Supplier::get;
+  private int step;
   private boolean fetchesTracked;
   private BooleanSupplier lastChance = () -> false;
   private int overdueSlices;
@@ -146,6 +147,7 @@ public final class Exchange {
   public static Exchange start(Links links, Member node, Request request) {
     Exchange exchange =
         new Exchange(links, node, request.id(), request.owner(), EngineProtocol.RUN, request);
+    exchange.step = request.step();
     if (request.terms().traced()) {
       var _ =
           exchange.reply.whenComplete((reply, failure) ->
@@ -466,6 +468,7 @@ public final class Exchange {
           ? new Reply.Again(Reply.Why.STEP_BY_STEP)
           : MissingFile.explain(links, failed, owner, budget);
     } catch (RpcException failure) {
+      links.open().noteMishap(owner, log -> log.addUnanswered(id, step));
       budget.noteAttempt(workedNanos(progress.queued(), isQueued()), 0, false);
       if (failure.reason() == RpcException.Reason.TIMED_OUT) {
         links.nodes().suspectAsSilent(node);
@@ -516,6 +519,7 @@ public final class Exchange {
   public void cancel() {
     if (!cancelSent) {
       cancelSent = true;
+      links.open().noteMishap(owner, log -> log.addGivenUp(id));
       links.transport().send(node.address(), EngineProtocol.CANCEL, new EngineProtocol.Id(id));
     }
   }

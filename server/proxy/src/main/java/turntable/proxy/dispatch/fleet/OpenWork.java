@@ -51,6 +51,7 @@ public final class OpenWork {
   private final Map<Long, Consumer<List<Reply.LastValue>>> drawListeners =
       new ConcurrentHashMap<>();
   private final Set<Long> withoutSnapshot = ConcurrentHashMap.newKeySet();
+  private final Map<Long, MishapLog> mishaps = new ConcurrentHashMap<>();
 
   /** Where owners have gone. An engine that has not asked by then has itself lost the locks. */
   private final Map<Long, Address> moved =
@@ -85,14 +86,27 @@ public final class OpenWork {
     // An owner that moves just now is in one of the two at least.
     long[] here = Arrays.stream(owners).filter(open::containsKey).toArray();
     Map<Long, Address> elsewhere = new HashMap<>();
+    Map<Long, EngineProtocol.Mishaps> logged = new HashMap<>();
     for (long owner : owners) {
+      MishapLog log = mishaps.get(owner);
+      if (log != null) {
+        logged.put(owner, log.all());
+      }
       Address proxy = open.containsKey(owner) ? null : moved.get(owner);
       if (proxy != null) {
         elsewhere.put(owner, proxy);
       }
     }
     return new EngineProtocol.StillOpen(
-        here, Arrays.stream(owners).filter(this::isStalled).toArray(), elsewhere);
+        here, Arrays.stream(owners).filter(this::isStalled).toArray(), elsewhere, logged);
+  }
+
+  /** It is kept for as long as the owner is open. */
+  public void noteMishap(long owner, Consumer<MishapLog> addition) {
+    addition.accept(mishaps.computeIfAbsent(owner, _ -> new MishapLog()));
+    if (!open.containsKey(owner)) {
+      mishaps.remove(owner);
+    }
   }
 
   public void noteMoved(long owner, Address proxy) {
@@ -123,6 +137,7 @@ public final class OpenWork {
 
   public void close(long owner) {
     open.remove(owner);
+    mishaps.remove(owner);
     withoutSnapshot.remove(owner);
   }
 

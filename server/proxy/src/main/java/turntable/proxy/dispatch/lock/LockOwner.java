@@ -187,7 +187,9 @@ public final class LockOwner implements LockRequest.Sender {
         contacted.addAll(kept.free(first, last));
       }
       followDepartures();
-      tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, first, last));
+      EngineProtocol.Release release = new EngineProtocol.Release(id, first, last);
+      links.open().noteMishap(id, log -> log.addRelease(release));
+      tellAndWait(EngineProtocol.RELEASE, release);
     }
   }
 

@@ -58,7 +58,12 @@ final class SequenceWait {
                         Duration.ofNanos(now - began).toMillis(),
                         0,
                         true)))
-            .join();
+            .join()
+            .byEdge();
+    if (verdicts.contains(Verdict.DEADLOCK_BY_FAILURE)) {
+      end();
+      throw WaitReports.errorOf(Verdict.DEADLOCK_BY_FAILURE);
+    }
     Turn turn =
         verdicts.contains(Verdict.DEADLOCK)
             ? Turn.DEADLOCK
@@ -82,8 +87,16 @@ final class SequenceWait {
     }
   }
 
-  private CompletableFuture<List<Verdict>> report(
+  /** The waiter itself reports, so its waits need no one else to confirm them. */
+  private CompletableFuture<WaitReports.Verdicts> report(
       List<WaitReports.Edge> edges, List<EngineProtocol.LockWait> listed) {
-    return reports.send(links.catalog().fleet(), edges, listed);
+    return reports.send(
+        links.catalog().fleet(),
+        edges,
+        listed,
+        edges.stream()
+            .map(edge ->
+                new WaitReports.Confirmation(edge.id(), reports.receipt(), edge.holders(), NO_ONE))
+            .toList());
   }
 }

@@ -203,6 +203,13 @@ public final class StagedTable {
     return locks != null;
   }
 
+  /** Whether a write would meet a writer that is not known to have its earlier locks. */
+  public boolean straysTo(Member node, Request.Target sent) {
+    return hasLocks()
+        && (!locks().areAt(node) || !sent.head().route().equals(target.head().route()))
+        && !isOnlyRead();
+  }
+
   public HeldLocks locks() {
     return requireNonNull(locks);
   }

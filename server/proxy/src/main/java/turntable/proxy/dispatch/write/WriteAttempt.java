@@ -22,6 +22,8 @@ import turntable.proxy.dispatch.fleet.StreamedResult;
 import turntable.proxy.dispatch.result.HeldResult;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.Cancellation;
+import turntable.proxy.dispatch.staged.StagedTable;
+import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -91,6 +93,11 @@ final class WriteAttempt {
   }
 
   Exchange send(Request.Write request) {
+    StagedWork work = write.scope().work();
+    StagedTable staged = work == null ? null : work.table(write.table.id());
+    if (staged != null && staged.straysTo(node, request.target())) {
+      write.links.open().noteMishap(write.owner.id(), log -> log.addStray(id));
+    }
     return write
         .invocation
         .draws()
