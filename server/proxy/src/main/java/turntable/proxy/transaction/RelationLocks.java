@@ -284,11 +284,23 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     if (!hasReaders(item, entries)) {
       return false;
     }
+    RelationsRead reads = transaction.view().reads();
+    int before = reads.count();
     boolean outdated = takeToRead(item, partitions, nowait, known, cancellation);
-    if (!transaction.hasTaken(item.id(), mode)) {
-      outdated |= takeToRead(item.id(), () -> lockable(item, entries), nowait, known, cancellation);
+    if (transaction.hasTaken(item.id(), mode)) {
+      return outdated;
     }
-    return outdated;
+    boolean tookPartitions = reads.count() > before;
+    try {
+      return takeToRead(item.id(), () -> lockable(item, entries), nowait, known, cancellation)
+          || outdated;
+    } catch (StalePlanException redefined) {
+      // Whoever has the whole table removes partitions without their locks.
+      if (tookPartitions) {
+        reads.forgetGoneAfter(before, RetryBudget.waitFor(cluster.mirror()::confirmed));
+      }
+      throw redefined;
+    }
   }
 
   private boolean takeToRead(

@@ -9,6 +9,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
+import turntable.proxy.dispatch.lock.Lockable;
 
 /**
  * The tables and views on which a transaction has taken ACCESS SHARE. A failure can free that lock
@@ -82,6 +83,15 @@ public final class RelationsRead {
     while (reads.size() > count) {
       epochs.remove(reads.pollLastEntry().getKey());
     }
+  }
+
+  /** For locks after the first {@code count}, under which nothing has been read yet. */
+  void forgetGoneAfter(int count, Entries committed) {
+    reads.keySet().stream()
+        .skip(count)
+        .filter(id -> committed.byId(Lockable.relationOf(id)) == null)
+        .toList()
+        .forEach(reads::remove);
   }
 
   /**
