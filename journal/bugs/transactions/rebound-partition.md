@@ -1,9 +1,14 @@
-# A reader that waits for a partition's new bounds gets `40001` (open)
+# A reader that waited for a partition's new bounds got `40001`
 
 Found by a model tester of transactions.
 
-**Shows.** One transaction detaches a partition and attaches it again. Another, under `READ COMMITTED` and through another proxy, waits to read the partition, and is then refused with no fault. A retry succeeds.
+**Showed.** One transaction detached a partition, and perhaps attached it again. Another, under `READ COMMITTED` and through another proxy, waited to read the partition, and was then refused with no fault.
 
-**Cause.** Not traced beyond `Conflicts.readOvertaken`. The reader may keep a partition's lock from its first plan. No fix was tried.
+**Cause.** A reader locks the partition and then its table. A change that has the whole table does not announce its partitions' locks, so the reader took the first in its own proxy and waited for the second.
+It then planned again, with the partition's new id, and kept the old one among the relations that it had read. At the next change of any definition, that looked like a relation dropped under its lock.
 
-**Test.** None. The same steps as a written case gave PostgreSQL's answer five times of five, on both engines.
+**Wrong guess.** A written case never showed it, and nor did the first two forms of the test. A new proxy does not take locks by itself yet, so its reader waited for the partition, which was handled.
+
+**Fix.** A reader that finds the table redefined forgets the partitions that it has just locked, if they have gone.
+
+**Test.** `ReboundPartitionTest`; two of its four cases failed before.

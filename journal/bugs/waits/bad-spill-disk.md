@@ -15,6 +15,8 @@ Either way the node lists itself as unreachable, which a leader of the last rele
 
 **In a proxy** nobody else can give a statement up, so there the calls do run on other threads. Only queries that the proxy runs itself, as on the system catalogs, pay for it.
 
-**Not covered.** A Parquet upload, or a statement that spills in real Spark, still waits for its disk.
+A Parquet upload goes the same way (`UploadTest`), at the cost of a change of threads for each message. That was not timed.
+
+**Not covered.** A statement that spills in real Spark still waits for its disk.
 
 **Test.** `ScratchDiskTest` and `LimpingNodeTest.anEngineNodeThatCannotSpillLosesItsTables`. In the tester's script, each fault now cost one `40001`, after 4.5 s at most.

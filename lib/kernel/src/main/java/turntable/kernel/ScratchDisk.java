@@ -96,12 +96,17 @@ public final class ScratchDisk {
 
   /** A new file, which has no name. */
   public FileChannel open() {
-    return use(this::create);
+    return open(null);
   }
 
-  private FileChannel create() throws IOException {
+  /** The suffix shows only among the process's open files. */
+  public FileChannel open(@Nullable String suffix) {
+    return use(() -> create(suffix));
+  }
+
+  private FileChannel create(@Nullable String suffix) throws IOException {
     return FileChannel.open(
-        Files.createTempFile(Files.createDirectories(directory), "spill", null),
+        Files.createTempFile(Files.createDirectories(directory), "spill", suffix),
         StandardOpenOption.READ,
         StandardOpenOption.WRITE,
         StandardOpenOption.DELETE_ON_CLOSE);
@@ -124,6 +129,10 @@ public final class ScratchDisk {
     } catch (IOException _) {
       // Its contents are no longer wanted, and it has no name left to remove.
     }
+  }
+
+  public long freeBytes() {
+    return use(() -> directory.toFile().getUsableSpace());
   }
 
   public void requireRoom() {
@@ -258,7 +267,7 @@ public final class ScratchDisk {
   }
 
   private boolean takesAWrite() {
-    try (FileChannel file = create()) {
+    try (FileChannel file = create(null)) {
       file.write(ByteBuffer.allocate(1));
       file.force(true);
       return true;

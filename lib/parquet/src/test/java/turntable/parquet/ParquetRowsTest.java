@@ -59,7 +59,7 @@ final class ParquetRowsTest {
     try (FileChannel channel = FileChannel.open(file)) {
       ParquetRows rows =
           new ParquetRows(
-              RangedFile.of(channel, channel.size()),
+              new ChannelFile(channel, channel.size()),
               IntStream.range(0, types.size())
                   .mapToObj(i ->
                       new Definition.TableColumn(

@@ -37,7 +37,7 @@ public final class ScanBenchmark {
 
   private static void compare(
       Connection duck, String name, FileChannel channel, String key, long value) throws Exception {
-    RangedFile bytes = RangedFile.of(channel, channel.size());
+    RangedFile bytes = new ChannelFile(channel, channel.size());
     ParquetFile file = ParquetFile.open(bytes, new Budget());
     List<Field> all = IntStream.range(0, file.columnNames().size()).mapToObj(file::field).toList();
     Selection few =

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.blob.MemoryStore;
 import turntable.catalog.LocalCatalog;
 import turntable.catalog.api.IdSource;
 import turntable.control.entries.EntryCache;
 import turntable.controlapi.Caller;
+import turntable.controlapi.ControlProtocol.Observations;
+import turntable.controlapi.ControlProtocol.Traffic;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.NeedNote;
 import turntable.controlapi.RecordWriter;
@@ -66,5 +69,20 @@ class ShapeBookTest {
     Usage next = new Usage();
     new ShapeArchive(store, new ShapeRegistry(), next, () -> 0).restore();
     assertThat(next.sendersOf(SHAPE).listed()).extracting(Runs::count).containsExactly(2L);
+  }
+
+  /** A proxy repeats a report whose answer it has not had, and then reaches the next controller. */
+  @Test
+  @ExpectedToFail(value = "recounted-runs", withExceptions = AssertionError.class)
+  void aReportThatTwoControllersGetCountsOnce() {
+    Observations report =
+        new Observations(
+            0, List.of(SHAPE), List.of(), List.of(RUN), Traffic.NONE, 0, 0, 7, List.of());
+    controller().observe(report, false);
+    controller().observe(report, false);
+
+    Usage next = new Usage();
+    new ShapeArchive(store, new ShapeRegistry(), next, () -> 0).restore();
+    assertThat(next.sendersOf(SHAPE).listed()).extracting(Runs::count).containsExactly(1L);
   }
 }

@@ -115,7 +115,8 @@ final class CopyCommands {
                     columns,
                     !copy.columns().isEmpty(),
                     new StatementContext(session),
-                    session.services().memory())
+                    session.services().memory(),
+                    session.services().kernel().disk())
                 : null) {
       return executor.count(
           Execution.of(
