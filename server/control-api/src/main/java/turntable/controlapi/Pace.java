@@ -15,23 +15,53 @@ public final class Pace {
   /** The traffic may have grown by itself, so waits that outlast it are then taken as usual. */
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(3);
 
-  /** Queues show here before they show in the median, and it is steadier than the p99. */
-  private static final double WATCHED_SHARE = 0.9;
+  /** Queues show in the p90 before they show in the median, and it is steadier than the p99. */
+  private static final Limit MOST = new Limit(0.9, 200, 1.5, 1);
 
-  private static final int LEAST_STATEMENTS = 200;
-  private static final double SLOWDOWN = 1.5;
-  private static final double UNNOTICED_MILLIS = 1;
+  /** A busy row's queue shows only in the slowest few. */
+  private static final Limit SLOWEST = new Limit(0.99, 1_000, 2, 5);
+
+  private record Limit(double share, int leastStatements, double slowdown, double unnoticedMillis) {
+    boolean isPassed(EngineTraffic usual, EngineTraffic now) {
+      return Math.min(usual.statements(), now.statements()) >= leastStatements
+          && now.millisAt(share) > slowdown * usual.millisAt(share) + unnoticedMillis;
+    }
+  }
 
   private final TrafficWindow traffic;
-  private Traffic before;
+  private final Traffic before;
+
+  /** Waits that have outlasted a hold. They count as usual only until they are over. */
+  private Traffic accepted;
+
+  private volatile boolean wasCalm = true;
 
   public Pace(TrafficWindow traffic) {
     this.traffic = traffic;
     before = traffic.recent();
+    accepted = before;
   }
 
   public boolean isCalm() {
-    return !isStrainedBy(traffic.within(LATELY));
+    Traffic lately = traffic.within(LATELY);
+    boolean asBefore = !isStrainedBy(lately);
+    if (asBefore) {
+      accepted = before;
+    }
+    boolean calm = asBefore || !isStrained(accepted, lately);
+    wasCalm = calm;
+    return calm;
+  }
+
+  /** What {@link #isCalm} said last. Any thread may ask. */
+  public boolean wasCalm() {
+    return wasCalm;
+  }
+
+  /** Statements a second, before the move. */
+  public double rate() {
+    return (double) before.a().plus(before.b()).statements()
+        / ControlProtocol.TRAFFIC_WINDOW_SECONDS;
   }
 
   boolean isStrainedBy(Traffic lately) {
@@ -39,13 +69,13 @@ public final class Pace {
   }
 
   boolean hasTraffic() {
-    return before.a().plus(before.b()).statements() >= LEAST_STATEMENTS;
+    return before.a().plus(before.b()).statements() >= MOST.leastStatements;
   }
 
   public void awaitCalm() {
     for (Deadline end = Deadline.after(LONGEST_HOLD); !isCalm(); ) {
       if (end.passed()) {
-        before = traffic.within(LONGEST_HOLD);
+        accepted = traffic.within(LONGEST_HOLD);
         return;
       }
       LockSupport.parkNanos(STEP.toNanos());
@@ -55,8 +85,6 @@ public final class Pace {
   static boolean isStrained(Traffic before, Traffic lately) {
     EngineTraffic usual = before.a().plus(before.b());
     EngineTraffic now = lately.a().plus(lately.b());
-    return Math.min(usual.statements(), now.statements()) >= LEAST_STATEMENTS
-        && now.millisAt(WATCHED_SHARE)
-            > SLOWDOWN * usual.millisAt(WATCHED_SHARE) + UNNOTICED_MILLIS;
+    return MOST.isPassed(usual, now) || SLOWEST.isPassed(usual, now);
   }
 }

@@ -17,6 +17,12 @@ class PaceTest {
   }
 
   @Test
+  void soDoesAQueueOfAFewStatements() {
+    assertThat(Pace.isStrained(before, traffic(waits(9_800, 2), waits(200, 100)))).isTrue();
+    assertThat(Pace.isStrained(before, traffic(waits(9_950, 2), waits(50, 100)))).isFalse();
+  }
+
+  @Test
   void usualWaitsAndFewStatementsDoNot() {
     assertThat(Pace.isStrained(before, traffic(waits(500, 2), waits(500, 2)))).isFalse();
     assertThat(Pace.isStrained(before, traffic(waits(50, 900), waits(50, 900)))).isFalse();

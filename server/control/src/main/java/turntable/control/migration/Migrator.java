@@ -63,6 +63,9 @@ public final class Migrator {
   /** Proxies report their traffic this often. */
   private static final Duration BETWEEN_WAVES = Duration.ofMillis(250);
 
+  /** A way back is wanted in a hurry, so it gives way to clients only for this long. */
+  private static final Duration PATIENCE_ON_THE_WAY_BACK = Duration.ofSeconds(30);
+
   /** In a larger move, only tables that are written together count as busy. */
   private static final int FEW_TABLES = 25;
 
@@ -106,7 +109,13 @@ public final class Migrator {
     long position = entries.refresh();
     Migration.newest(entries.records())
         .filter(entry -> Migration.TYPE.read(entry).state() == State.RUNNING)
-        .ifPresent(entry -> run(Migration.TYPE.read(entry), entry.definedAt(), position));
+        .ifPresent(entry -> {
+          try {
+            run(Migration.TYPE.read(entry), entry.definedAt(), position);
+          } finally {
+            stage.end();
+          }
+        });
   }
 
   /** {@code startedAt} is the log position at which it was started, resumed or last advanced. */
@@ -132,14 +141,23 @@ public final class Migrator {
                     Waves.writtenTogether(entries.objects().values(), catalog.fleet()),
                     survey.usedTogether().stream())
                 .toList());
-    int nodes = catalog.fleet().withRole(Member.Role.ENGINE_B).size();
+    int nodes =
+        catalog
+            .fleet()
+            .withRole(to == Engine.B ? Member.Role.ENGINE_B : Member.Role.ENGINE_A)
+            .size();
     Pace pace = new Pace(traffic);
     Preloading preloading =
         new Preloading(entries, warmer, pace, waves.stream().flatMap(List::stream).toList(), nodes);
     long rehearsed =
         to == Engine.B
             ? stage.rehearse(
-                elsewhere.size(), nodes, preloading, lead -> announceWarmUp(migration, lead))
+                elsewhere.size(),
+                nodes,
+                pace,
+                preloading,
+                lead -> announceWarmUp(migration, lead),
+                () -> whileRunning(migration, UnaryOperator.identity()).isPresent())
             : 0;
     String checked =
         to == Engine.B
@@ -163,10 +181,14 @@ public final class Migrator {
         to == Engine.B
             ? waves.stream().flatMap(List::stream).collect(Collectors.toSet())
             : Set.of();
+    Deadline patience = Deadline.after(PATIENCE_ON_THE_WAY_BACK);
     for (List<Long> wave : waves) {
+      Duration rest = Waves.restAfter(wave.size(), pace.rate() / Math.max(1, nodes));
       if (to == Engine.B) {
         pace.awaitCalm();
         preloading.load(wave);
+      } else if (moved - movedBefore >= Waves.LARGEST && !patience.passed()) {
+        pace.awaitCalm();
       }
       preloading.catchUp(
           wave.stream()
@@ -182,7 +204,14 @@ public final class Migrator {
       moved += wave.size();
       if (rehearsed > 0) {
         preloading.loadAheadFor(
-            moved - movedBefore < Waves.LARGEST * 2 ? BETWEEN_FIRST_WAVES : BETWEEN_WAVES);
+            Collections.max(
+                List.of(
+                    rest,
+                    moved - movedBefore < Waves.LARGEST * 2
+                        ? BETWEEN_FIRST_WAVES
+                        : BETWEEN_WAVES)));
+      } else if (to == Engine.B || !patience.passed()) {
+        LockSupport.parkNanos(rest.toNanos());
       }
     }
     if (!haltedForHarm(migration, before, startedAt) && !haltedForNoNode(migration)) {

@@ -46,7 +46,7 @@ final class Preloading {
   /** Takes at least that long, even if nothing is left to load. */
   void loadAheadFor(Duration time) {
     Deadline end = Deadline.after(time);
-    while (ahead.hasNext() && !end.passed() && pace.isCalm()) {
+    while (pace.isCalm() && ahead.hasNext() && !end.passed()) {
       load(ahead.next());
     }
     LockSupport.parkNanos(end.remainingNanos());

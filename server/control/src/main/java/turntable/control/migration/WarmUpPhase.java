@@ -4,14 +4,17 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.Pace;
 import turntable.controlapi.TrafficWindow;
 import turntable.net.Deadline;
 
 /**
- * Has the proxies rehearse on an idle engine B before tables move to it, and while the first do. A
- * way back to A is wanted in a hurry, and has none.
+ * Has the proxies rehearse on an idle engine B before tables move to it, and while they do. A way
+ * back to A is wanted in a hurry, and has none.
  */
 public final class WarmUpPhase {
   /** About what the compiler needs before it optimises a statement's path. */
@@ -20,11 +23,8 @@ public final class WarmUpPhase {
   /** The more nodes share the statements, the longer each takes to see enough of them. */
   private static final Duration TIME_PER_NODE = Duration.ofMillis(500);
 
-  private static final Duration LEAST_LEAD = Duration.ofSeconds(15);
+  private static final Duration LEAST_LEAD = Duration.ofSeconds(20);
   private static final Duration MOST_LEAD = Duration.ofSeconds(60);
-
-  /** The first waves give B too few statements of its own. */
-  private static final Duration INTO_THE_WAVES = Duration.ofSeconds(10);
 
   /** Traffic that is this light warms nothing, and an engine with more is warm already. */
   private static final long FEW_STATEMENTS = 100L * ControlProtocol.TRAFFIC_WINDOW_SECONDS;
@@ -36,8 +36,9 @@ public final class WarmUpPhase {
 
   private final TrafficWindow traffic;
   private final AtomicLong rehearsed = new AtomicLong();
-  private volatile long enough;
-  private volatile Deadline end = Deadline.after(Duration.ZERO);
+
+  /** Null unless a move that has rehearsed is under way. */
+  private volatile @Nullable Pace pacing;
 
   public WarmUpPhase(TrafficWindow traffic) {
     this.traffic = traffic;
@@ -45,11 +46,23 @@ public final class WarmUpPhase {
 
   /** Takes a proxy's count, and tells it whether to rehearse. */
   public boolean report(long statements) {
-    return rehearsed.addAndGet(statements) < enough && !end.passed();
+    rehearsed.addAndGet(statements);
+    Pace pace = pacing;
+    return pace != null && pace.wasCalm();
+  }
+
+  void end() {
+    pacing = null;
   }
 
   /** Returns once the first wave may go, with how many statements were tried by then. */
-  long rehearse(int tables, int nodes, Preloading preloading, Consumer<Duration> announce) {
+  long rehearse(
+      int tables,
+      int nodes,
+      Pace pace,
+      Preloading preloading,
+      Consumer<Duration> announce,
+      BooleanSupplier isWanted) {
     ControlProtocol.Traffic now = traffic.recent();
     if (tables < FEW_TABLES
         || now.a().statements() < FEW_STATEMENTS
@@ -61,11 +74,19 @@ public final class WarmUpPhase {
             List.of(
                 MOST_LEAD,
                 Collections.max(List.of(LEAST_LEAD, TIME_PER_NODE.multipliedBy(nodes)))));
-    announce.accept(lead);
+    // The time for which it gives way to clients does not count, up to as much again.
+    Duration longest = lead.multipliedBy(2);
+    announce.accept(longest);
     rehearsed.set(0);
-    enough = ENOUGH_STATEMENTS_PER_NODE * nodes;
-    end = Deadline.after(lead.plus(INTO_THE_WAVES));
-    for (Deadline first = Deadline.after(lead); rehearsed.get() < enough && !first.passed(); ) {
+    pacing = pace;
+    Deadline end = Deadline.after(longest);
+    for (long steps = lead.dividedBy(STEP);
+        steps > 0
+            && rehearsed.get() < ENOUGH_STATEMENTS_PER_NODE * nodes
+            && !end.passed()
+            && isWanted.getAsBoolean();
+        steps--) {
+      pace.awaitCalm();
       preloading.loadAheadFor(STEP);
     }
     return rehearsed.get();

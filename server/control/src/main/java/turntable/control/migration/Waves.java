@@ -2,6 +2,7 @@ package turntable.control.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,7 +21,21 @@ final class Waves {
   static final int FIRST = 16;
   static final int LARGEST = 1_000;
 
+  /** The rest after a full wave, once each node is about to get this many statements a second. */
+  private static final Duration LONGEST_REST = Duration.ofMillis(500);
+
+  private static final double BUSY_RATE = 15_000;
+
   private Waves() {}
+
+  /**
+   * A table's first statements cost its new node extra. The busier the nodes, the sooner those
+   * come, and the less room there is for them.
+   */
+  static Duration restAfter(int tables, double ratePerNode) {
+    double share = Math.min(1, ratePerNode / BUSY_RATE) * tables / LARGEST;
+    return Duration.ofNanos((long) (share * LONGEST_REST.toNanos()));
+  }
 
   /** Pairs of tables that share a writer, or that a foreign key joins. */
   static Stream<long[]> writtenTogether(Collection<Entry> entries, Fleet fleet) {

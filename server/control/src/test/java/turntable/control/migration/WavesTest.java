@@ -12,6 +12,15 @@ class WavesTest {
   private static final List<Long> TABLES = LongStream.rangeClosed(1, 5_000).boxed().toList();
 
   @Test
+  void theRestAfterAWaveFollowsItsSizeAndTheLoad() {
+    assertThat(Waves.restAfter(Waves.LARGEST, 0)).isZero();
+    assertThat(Waves.restAfter(Waves.LARGEST, 10_000))
+        .isGreaterThan(Waves.restAfter(Waves.LARGEST, 1_000))
+        .isGreaterThan(Waves.restAfter(Waves.FIRST, 10_000));
+    assertThat(Waves.restAfter(Waves.LARGEST, 1e6)).isEqualTo(Waves.restAfter(Waves.LARGEST, 1e5));
+  }
+
+  @Test
   void movesEveryTableOnceAndStartsSmall() {
     List<List<Long>> waves = Waves.plan(TABLES, List.of());
     assertThat(waves.stream().flatMap(List::stream).sorted().toList()).isEqualTo(TABLES);

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
@@ -122,18 +121,6 @@ final class BatchedRead extends BatchedStatement {
       question = decision.statement().asKeyRead().question(tableIds[0], part.arguments);
     }
     return question;
-  }
-
-  private @Nullable TableHead largest(Function<KnownTable, @Nullable TableHead> heads) {
-    TableHead largest = null;
-    for (KnownTable table : choice.slots()) {
-      TableHead head = heads.apply(table);
-      if (head == null) {
-        return null;
-      }
-      largest = largest == null || head.rows() > largest.rows() ? head : largest;
-    }
-    return largest;
   }
 
   /** Null if it cannot be sent there as it is. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -21,6 +22,7 @@ import turntable.metadata.Entries;
 import turntable.proxy.dispatch.QuickSteps;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result.Chunk;
+import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.session.Services;
@@ -199,7 +201,28 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
             engine,
             nanos / 1_000,
             whole,
+            this::isNewToB,
             () -> new Caller(settings.sessionUser(), settings.get("application_name")));
+  }
+
+  private boolean isNewToB() {
+    Shipment shipment = inZone.forB();
+    TableHead largest = largest(table -> headOf(table, pointOfRun()));
+    Member node = largest == null ? null : desk.batches.links.reader(Engine.B, largest.id());
+    return shipment != null && node != null && !shipment.isCachedOn(node);
+  }
+
+  /** Null if it has no table, or one has no head. */
+  final @Nullable TableHead largest(Function<KnownTable, @Nullable TableHead> heads) {
+    TableHead largest = null;
+    for (KnownTable table : choice.slots()) {
+      TableHead head = heads.apply(table);
+      if (head == null) {
+        return null;
+      }
+      largest = largest == null || head.rows() > largest.rows() ? head : largest;
+    }
+    return largest;
   }
 
   /** As the general path would have had it. Few runs are asked for that. */

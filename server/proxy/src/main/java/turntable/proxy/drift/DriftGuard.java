@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -102,7 +103,7 @@ public final class DriftGuard implements AutoCloseable {
     shadow = new Shadow(findings, meter);
     Slowdowns slowdowns = new Slowdowns();
     sampler = new Sampler(dispatcher, shadow, meter, slowdowns);
-    rehearsal = new Rehearsal(dispatcher, meter);
+    rehearsal = new Rehearsal(catalog, dispatcher, meter);
     coaching = new Coaching(catalog, dispatcher);
     counts = new RunCounts(quarantines::entries);
     needs = new NeedNotes(records, counts);
@@ -345,6 +346,9 @@ public final class DriftGuard implements AutoCloseable {
       meter.ran(result.engine(), micros);
       if (committedSchema) {
         offer(watch, new Run(statement, invocation, point), result.engine(), micros);
+        if (result.engine() == Engine.A && rehearsal.wants(statement, () -> false)) {
+          rehearsal.offer(statement, invocation, point, micros);
+        }
       }
       return result;
     } catch (SqlException e) {
@@ -379,9 +383,6 @@ public final class DriftGuard implements AutoCloseable {
     }
     if (!Shapes.isLong(run.statement)) {
       coaching.offer(run.statement, run.invocation, run.point, engine, micros);
-      if (engine == Engine.A) {
-        rehearsal.offer(run.statement, run.invocation, run.point, micros);
-      }
     }
   }
 
@@ -425,12 +426,14 @@ public final class DriftGuard implements AutoCloseable {
      * Leaves the record that any run does. The run is made only if something needs it.
      *
      * @param engine null for an answer from the cache
+     * @param isNewToB whether the node of B that would run it lacks its plan
      */
     public void noteRun(
         long[] tableIds,
         @Nullable Engine engine,
         long micros,
         Supplier<Run> run,
+        BooleanSupplier isNewToB,
         Supplier<Caller> caller) {
       shapes.seenOn(watch, model, tableIds);
       if (watch.known.verdict() != Verdict.PASSED) {
@@ -440,9 +443,11 @@ public final class DriftGuard implements AutoCloseable {
         return;
       }
       meter.ran(engine, micros);
-      if (sampler.wants(watch, System.nanoTime())
-          || coaching.isOpen()
-          || (engine == Engine.A && rehearsal.isOpen())) {
+      if (engine == Engine.A && rehearsal.wants(model, isNewToB)) {
+        Run whole = run.get();
+        rehearsal.offer(whole.statement, whole.invocation, whole.point, micros);
+      }
+      if (sampler.wants(watch, System.nanoTime()) || coaching.isOpen()) {
         offer(watch, run.get(), engine, micros);
       } else {
         watch.runs.increment();

@@ -4,8 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
@@ -17,8 +21,8 @@ import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
 
 /**
- * Before a migration's first wave, repeats some statements on engine B and drops the answers. B
- * then meets its first clients with its code compiled and the busiest tables and plans cached.
+ * During a migration, repeats some of engine A's statements on B and drops the answers. B then
+ * meets its clients with its code compiled and their plans cached.
  */
 final class Rehearsal {
   /** So few at once that a fleet near its limit is not pushed over it. */
@@ -28,40 +32,79 @@ final class Rehearsal {
   /** The request lapses unless the controller keeps making it. */
   private static final Duration LAPSE = Duration.ofSeconds(1);
 
+  /** A request that comes later than this after the last one is for another move. */
+  private static final Duration BETWEEN_MOVES = Duration.ofSeconds(30);
+
+  /** Traffic that has not warmed B's code by then never will. */
+  private static final Duration LONGEST_WARMING = Duration.ofSeconds(60);
+
   private static final long MAX_MICROS = 50_000;
 
   /** Repeating every read would double this proxy's messages, and slow its clients' statements. */
   private static final int READS_PER_REPEAT = 3;
 
+  private record Request(Ramp ramp, Deadline warming, Deadline lapse) {}
+
   private final AtomicLong offeredReads = new AtomicLong();
+  private final Catalog catalog;
   private final Dispatcher dispatcher;
   private final Meter meter;
   private final Semaphore places = new Semaphore(MAX_AT_ONCE);
-  private volatile @Nullable Deadline askedUntil;
+  private volatile @Nullable Request request;
 
-  Rehearsal(Dispatcher dispatcher, Meter meter) {
+  /** Guarded by this. It outlasts a hold, after which the rehearsal goes on where it was. */
+  private @Nullable Request last;
+
+  private Deadline sameMove = Deadline.after(Duration.ZERO);
+
+  Rehearsal(Catalog catalog, Dispatcher dispatcher, Meter meter) {
+    this.catalog = catalog;
     this.dispatcher = dispatcher;
     this.meter = meter;
   }
 
-  void ask(boolean wanted) {
-    askedUntil = wanted ? Deadline.after(LAPSE) : null;
+  synchronized void ask(boolean wanted) {
+    if (wanted) {
+      Deadline lapse = Deadline.after(LAPSE);
+      last =
+          last == null || sameMove.passed()
+              ? new Request(newRamp(), Deadline.after(LONGEST_WARMING), lapse)
+              : new Request(last.ramp, last.warming, lapse);
+      sameMove = Deadline.after(BETWEEN_MOVES);
+    }
+    request = wanted ? last : null;
   }
 
-  /** Whether it could take up an offer now. */
-  boolean isOpen() {
-    Deadline until = askedUntil;
-    return until != null && !until.passed() && places.availablePermits() > 0;
+  private Ramp newRamp() {
+    Fleet fleet = catalog.fleet();
+    double nodes = Math.max(1, fleet.withRole(Member.Role.ENGINE_B).size());
+    return new Ramp(
+        nodes / Math.max(1, fleet.withRole(Member.Role.PROXY).size()), System.nanoTime());
+  }
+
+  /** Whether to offer a statement that has just run on engine A. */
+  boolean wants(Statement statement, BooleanSupplier isNewToB) {
+    Request asked = request;
+    if (asked == null || asked.lapse.passed() || places.availablePermits() == 0) {
+      return false;
+    }
+    boolean newPlan = isNewToB.getAsBoolean();
+    return asked.ramp.hasTurn(newPlan, System.nanoTime())
+        && (newPlan || (!asked.warming.passed() && isSampled(statement)));
+  }
+
+  private boolean isSampled(Statement statement) {
+    return statement.target() != null || offeredReads.getAndIncrement() % READS_PER_REPEAT == 0;
   }
 
   /** Offers a statement that has just taken {@code micros} on engine A. */
   void offer(Statement statement, Invocation invocation, ReadPoint point, long micros) {
-    Deadline until = askedUntil;
-    if (until != null
-        && (statement.target() != null || offeredReads.getAndIncrement() % READS_PER_REPEAT == 0)
-        && !until.passed()
+    Request asked = request;
+    if (asked != null
+        && !Shapes.isLong(statement)
         && suits(statement, invocation, point, micros)
         && places.tryAcquire()) {
+      asked.ramp.take(System.nanoTime());
       Thread.startVirtualThread(() -> repeat(statement, invocation, point));
     }
   }
