@@ -44,7 +44,7 @@ public final class Pace {
 
   public boolean isCalm() {
     Traffic lately = traffic.within(LATELY);
-    boolean asBefore = !isStrainedBy(lately);
+    boolean asBefore = !isStrained(before, lately);
     if (asBefore) {
       accepted = before;
     }
@@ -64,8 +64,9 @@ public final class Pace {
         / ControlProtocol.TRAFFIC_WINDOW_SECONDS;
   }
 
+  /** One proxy's report has too few statements for a steady p99. */
   boolean isStrainedBy(Traffic lately) {
-    return isStrained(before, lately);
+    return MOST.isPassed(before.a().plus(before.b()), lately.a().plus(lately.b()));
   }
 
   boolean hasTraffic() {

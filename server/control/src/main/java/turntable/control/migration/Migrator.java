@@ -57,11 +57,8 @@ public final class Migrator {
   private static final Logger LOG = LoggerFactory.getLogger(Migrator.class);
   private static final TablePattern ALL = new TablePattern("*");
 
-  /** In a large move under traffic, so that harm shows before most tables have gone. */
-  private static final Duration BETWEEN_FIRST_WAVES = Duration.ofSeconds(1);
-
-  /** Proxies report their traffic this often. */
-  private static final Duration BETWEEN_WAVES = Duration.ofMillis(250);
+  /** After a rehearsal, so that B's writers warm up and harm shows before most tables have gone. */
+  private static final Duration BETWEEN_WAVES = Duration.ofSeconds(1);
 
   /** A way back is wanted in a hurry, so it gives way to clients only for this long. */
   private static final Duration PATIENCE_ON_THE_WAY_BACK = Duration.ofSeconds(30);
@@ -134,13 +131,15 @@ public final class Migrator {
     }
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
+    boolean rehearses = to == Engine.B && stage.isNeededFor(elsewhere.size());
     List<List<Long>> waves =
         Waves.plan(
             elsewhere.stream().filter(table -> !held.contains(table)).toList(),
             Stream.concat(
                     Waves.writtenTogether(entries.objects().values(), catalog.fleet()),
                     survey.usedTogether().stream())
-                .toList());
+                .toList(),
+            rehearses ? Waves.largestForColdEngine(elsewhere.size()) : Waves.LARGEST);
     int nodes =
         catalog
             .fleet()
@@ -150,9 +149,8 @@ public final class Migrator {
     Preloading preloading =
         new Preloading(entries, warmer, pace, waves.stream().flatMap(List::stream).toList(), nodes);
     long rehearsed =
-        to == Engine.B
+        rehearses
             ? stage.rehearse(
-                elsewhere.size(),
                 nodes,
                 pace,
                 preloading,
@@ -183,7 +181,6 @@ public final class Migrator {
             : Set.of();
     Deadline patience = Deadline.after(PATIENCE_ON_THE_WAY_BACK);
     for (List<Long> wave : waves) {
-      Duration rest = Waves.restAfter(wave.size(), pace.rate() / Math.max(1, nodes));
       if (to == Engine.B) {
         pace.awaitCalm();
         preloading.load(wave);
@@ -202,16 +199,11 @@ public final class Migrator {
         return;
       }
       moved += wave.size();
-      if (rehearsed > 0) {
-        preloading.loadAheadFor(
-            Collections.max(
-                List.of(
-                    rest,
-                    moved - movedBefore < Waves.LARGEST * 2
-                        ? BETWEEN_FIRST_WAVES
-                        : BETWEEN_WAVES)));
+      if (rehearses) {
+        preloading.loadAheadFor(BETWEEN_WAVES);
       } else if (to == Engine.B || !patience.passed()) {
-        LockSupport.parkNanos(rest.toNanos());
+        LockSupport.parkNanos(
+            Waves.restAfter(wave.size(), pace.rate() / Math.max(1, nodes)).toNanos());
       }
     }
     if (!haltedForHarm(migration, before, startedAt) && !haltedForNoNode(migration)) {

@@ -55,20 +55,20 @@ public final class WarmUpPhase {
     pacing = null;
   }
 
+  boolean isNeededFor(int tables) {
+    ControlProtocol.Traffic now = traffic.recent();
+    return tables >= FEW_TABLES
+        && now.a().statements() >= FEW_STATEMENTS
+        && now.b().statements() < FEW_STATEMENTS;
+  }
+
   /** Returns once the first wave may go, with how many statements were tried by then. */
   long rehearse(
-      int tables,
       int nodes,
       Pace pace,
       Preloading preloading,
       Consumer<Duration> announce,
       BooleanSupplier isWanted) {
-    ControlProtocol.Traffic now = traffic.recent();
-    if (tables < FEW_TABLES
-        || now.a().statements() < FEW_STATEMENTS
-        || now.b().statements() >= FEW_STATEMENTS) {
-      return 0;
-    }
     Duration lead =
         Collections.min(
             List.of(

@@ -26,7 +26,14 @@ final class Waves {
 
   private static final double BUSY_RATE = 15_000;
 
+  private static final int LEAST_ONTO_COLD_ENGINE = 32;
+
   private Waves() {}
+
+  /** A rehearsal reaches no lock or commit, so a cold engine gets its writes a little at a time. */
+  static int largestForColdEngine(int tables) {
+    return Math.clamp(tables / LEAST_ONTO_COLD_ENGINE, FIRST, LARGEST);
+  }
 
   /**
    * A table's first statements cost its new node extra. The busier the nodes, the sooner those
@@ -47,7 +54,7 @@ final class Waves {
             .map(key -> new long[] {key.child().tableId(), key.parent().tableId()}));
   }
 
-  static List<List<Long>> plan(List<Long> tables, List<long[]> usedTogether) {
+  static List<List<Long>> plan(List<Long> tables, List<long[]> usedTogether, int largest) {
     Map<Long, List<Long>> groupOf = new HashMap<>();
     tables.forEach(table -> groupOf.put(table, new ArrayList<>(List.of(table))));
     for (long[] use : usedTogether) {
@@ -67,7 +74,7 @@ final class Waves {
       if (!wave.isEmpty() && wave.size() + group.size() > size) {
         waves.add(wave);
         wave = new ArrayList<>();
-        size = Math.min(LARGEST, size * 2);
+        size = Math.min(largest, size * 2);
       }
       wave.addAll(group);
     }
