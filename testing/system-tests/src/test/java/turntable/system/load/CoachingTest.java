@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.engineapi.EngineProtocol;
@@ -20,6 +19,7 @@ import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
 import turntable.system.TextRows;
+import turntable.system.WatchedTransport;
 
 class CoachingTest {
   private static final int TABLES = 20;
@@ -61,7 +61,7 @@ class CoachingTest {
   private Transport watch(String node, Transport network) {
     return !node.equals(NEW_NODE)
         ? network
-        : new Transport() {
+        : new WatchedTransport(network, arrived::add) {
           @Override
           @SuppressWarnings("unchecked")
           public <Q, R> CompletableFuture<R> call(
@@ -70,23 +70,6 @@ class CoachingTest {
             return method.equals(EngineProtocol.STATEMENTS)
                 ? CompletableFuture.completedFuture((R) (Long) System.nanoTime())
                 : network.call(to, method, request, deadline);
-          }
-
-          @Override
-          public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-            network.send(to, method, request);
-          }
-
-          @Override
-          public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-            network.serve(
-                method,
-                message -> {
-                  if (message instanceof Request request) {
-                    arrived.add(request.work());
-                  }
-                  return handler.apply(message);
-                });
           }
         };
   }
