@@ -88,7 +88,7 @@ def split(entries: list[Entry], state: State, verdicts: Verdicts) -> tuple[list[
         verdicts.require(WHOLE, not found or found == commit["marks"], commit, found)
         if found and (not commit.error or commit.in_doubt):
             present.append(commit)
-            unexplained -= found.keys()
+            unexplained.difference_update(found)
         elif not commit.error:
             absent.append(commit)
     verdicts.require(NOT_INVENTED, not unexplained, unexplained)
