@@ -16,8 +16,8 @@ That is about 1,000 statements a second, so most rounds were small. In the ten c
 
 Two throwaway scripts tried what the code suggested:
 
-- A decision serves all similar tables. So six statements were learned on a plain table, and sent to it or its twin after one of 39 changes, such as a trigger, row security, a foreign key or a shadowing name.
-  Answers, errors and rows equalled those of a session that takes the general path. Two of the changes are not supported, two failed on the rows in one of four variants, and some variants had not reached a batch before the change.
+- A decision serves all similar tables. So six statements were learned on a plain table, and sent to it or its twin after one of 40 changes, such as a trigger, row security, a foreign key or a shadowing name.
+  Answers, errors and rows equalled those of a session that takes the general path. Two of the changes are not supported, two failed on the rows in some variants, and some variants had not reached a batch before the change.
 - A proxy was frozen while a right was revoked, or its table was put under verification, and got a batched statement as it woke. All 64 took the general path, and the 32 after a revoke got `42501`.
   In four of them no definition had changed for 11 seconds, so that an early write rests on that alone.
 
