@@ -19,12 +19,12 @@ import java.util.stream.IntStream;
  * lone client is left out. The package's comment explains the figures.
  */
 public final class RoundTrips {
-  private static final int ONE_WAY_MILLIS = 5;
+  static final int ONE_WAY_MILLIS = 5;
 
   /** What the simulated threads take, on average, for the two messages of a trip. */
   private static final double THREADS_NANOS = 180_000;
 
-  private static final double TRIP_NANOS = 2e6 * ONE_WAY_MILLIS + THREADS_NANOS;
+  static final double TRIP_NANOS = 2e6 * ONE_WAY_MILLIS + THREADS_NANOS;
 
   /** The driver prepares a statement at its fifth run. */
   private static final int UNPREPARED = 5;
@@ -144,7 +144,7 @@ public final class RoundTrips {
       Scenarios.createCounter(owner, "other_" + i);
       owner.run("ALTER TABLE other_" + i + " SET ENGINE b");
     }
-    slowLinks();
+    slowLinks(bed);
     AtomicInteger sent = new AtomicInteger();
     Supplier<List<String>> steps =
         () -> {
@@ -166,15 +166,15 @@ public final class RoundTrips {
 
   private String count() {
     createTables();
-    slowLinks();
+    slowLinks(bed);
     List<Double> cold = runs(UNPREPARED + RUNS);
     // Tables that are written together get one writer, and the definitions settle.
     bed.pause(2_000);
     List<Double> settled = runs(UNPREPARED + RUNS);
-    syncIn((long) TRIP_NANOS);
+    syncIn(bed, (long) TRIP_NANOS);
     // The least, since now and then a member syncs a new file of its log too.
     double syncs = prepared(runs(UNPREPARED + RUNS)).getMin() - prepared(settled).getMin();
-    syncIn(1);
+    syncIn(bed, 1);
     double crowded = besideWriters(() -> prepared(runs(UNPREPARED + CROWDED_RUNS)).getAverage());
     String trips =
         String.format(
@@ -195,7 +195,7 @@ public final class RoundTrips {
     return runs.stream().skip(UNPREPARED).mapToDouble(each -> each).summaryStatistics();
   }
 
-  private void syncIn(long nanos) {
+  private static void syncIn(Testbed bed, long nanos) {
     bed.cluster().members.values().forEach(member -> member.syncIn(nanos));
   }
 
@@ -209,9 +209,9 @@ public final class RoundTrips {
         "CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts, amount bigint)");
   }
 
-  private void slowLinks() {
+  static void slowLinks(Testbed bed) {
     Cluster cluster = bed.cluster();
-    syncIn(1);
+    syncIn(bed, 1);
     for (Box from : cluster.boxes) {
       cluster.boxes.forEach(to -> bed.delay(from.address, to.address, ONE_WAY_MILLIS));
     }
@@ -264,11 +264,13 @@ public final class RoundTrips {
     List<Client> sessions =
         IntStream.range(0, clients).mapToObj(i -> bed.client(1 + i % 2)).toList();
     together(
+        bed,
         sessions,
         (client, own) ->
             IntStream.range(0, UNPREPARED + 1)
                 .forEach(_ -> next.get().run(client, own, 100 + own)));
     together(
+        bed,
         sessions,
         (client, own) -> {
           while (ends.size() <= clients + measured) {
@@ -279,7 +281,7 @@ public final class RoundTrips {
     return (ends.get(clients + measured) - ends.get(clients)) / TRIP_NANOS / measured;
   }
 
-  private void together(List<Client> sessions, ObjIntConsumer<Client> task) {
+  static void together(Testbed bed, List<Client> sessions, ObjIntConsumer<Client> task) {
     requireDone(
         IntStream.range(0, sessions.size())
             .mapToObj(i ->
