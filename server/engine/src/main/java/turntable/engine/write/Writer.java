@@ -116,6 +116,7 @@ public final class Writer {
   private CompletableFuture<Reply> write(
       Job job, KeyedWrite request, Execution execution, Locking locking) {
     TableWriter writer = locking.writer();
+    noteIfLone(request, locking);
     boolean keepLocks = false;
     try {
       CompletableFuture<Reply> reply;
@@ -165,6 +166,7 @@ public final class Writer {
   private CompletableFuture<Reply> writeShared(
       Job job, SnapshotWrite request, Execution execution, TableWriter writer) {
     Locking locking = locking(job, request.step(), tableModeOf(execution), writer);
+    noteIfLone(request, locking);
     boolean mayCommit = request.ending() instanceof Ending.Commit;
     boolean keepLocks = false;
     boolean goesOn = false;
@@ -205,6 +207,12 @@ public final class Writer {
       } else if (!keepLocks) {
         release(job, request, locking);
       }
+    }
+  }
+
+  private static void noteIfLone(Request.Write request, Locking locking) {
+    if (request.ending() instanceof Ending.Commit) {
+      locking.holder().beBrief(() -> {});
     }
   }
 

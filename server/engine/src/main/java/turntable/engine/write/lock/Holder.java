@@ -65,6 +65,12 @@ public final class Holder {
   /** The transactions whose locks do not keep it off. */
   volatile Collection<Long> lenders = List.of();
 
+  /** Whether it has been told that its turn is near, since it last joined a queue. */
+  boolean inGroup;
+
+  /** Null unless it is brief. */
+  private volatile @Nullable Runnable whenNear;
+
   private long keptBytes;
 
   /** When it came, or last stopped waiting for a lock here. */
@@ -92,6 +98,25 @@ public final class Holder {
   public void borrow() {
     borrowed = true;
     leave();
+  }
+
+  /**
+   * It will pass its next row on without waiting for a client. {@code whenNear} is run once only
+   * others like it are ahead, and must not block.
+   */
+  public void beBrief(Runnable whenNear) {
+    this.whenNear = whenNear;
+  }
+
+  boolean isBrief() {
+    return whenNear != null;
+  }
+
+  void joinGroup() {
+    if (!inGroup) {
+      inGroup = true;
+      requireNonNull(whenNear).run();
+    }
   }
 
   /** For a batch of pieces, which may use what is locked for its lane. */

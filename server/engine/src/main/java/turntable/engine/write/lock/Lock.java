@@ -161,7 +161,7 @@ final class Lock {
     while (last >= 0 && waiters.get(last).step() <= 1) {
       last--;
     }
-    return Math.min(last + 2, waiters.size());
+    return Groups.placeBehind(waiters, Math.min(last + 2, waiters.size()));
   }
 
   private void noteTurn() {
@@ -364,6 +364,7 @@ final class Lock {
 
   /** One who strengthens a lock goes first, as the others may be waiting for it. */
   void enqueue(Waiter waiter) {
+    waiter.holder().inGroup = false;
     if (lastPassedAt == 0 && waiters.isEmpty()) {
       firstQueuedAt = System.nanoTime();
     }
@@ -399,6 +400,7 @@ final class Lock {
   void admit() {
     int blockedByEarlier = 0;
     int blockedByAdmitted = 0;
+    boolean opensGroup = false;
     for (Iterator<Waiter> queue = waiters.iterator(); queue.hasNext(); ) {
       Waiter waiter = queue.next();
       LockMode mode = waiter.mode();
@@ -412,6 +414,7 @@ final class Lock {
         waiter.holder().noteKeptFor(0);
         // A request that was sent again may be further back, and must not wait for itself.
         blockedByAdmitted |= waiter.holder().waits.size() == 1 ? mode.blocked() : 0;
+        opensGroup |= key != null && Groups.isOpenedBy(waiter);
         waiter.granted().complete(null);
         if ((wantedByWaiters & ~blockedByAdmitted) == 0) {
           break;
@@ -422,6 +425,8 @@ final class Lock {
     }
     if (waiters.isEmpty()) {
       wantedByWaiters = 0;
+    } else if (opensGroup) {
+      Groups.call(waiters);
     }
   }
 }

@@ -13,7 +13,9 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Address;
@@ -47,6 +49,7 @@ final class Backlog {
    * @param joined the waits whose members go along, and that end with it
    * @param lenders the owners whose locks it may use besides
    * @param barred the locks that earlier pieces still wait for
+   * @param turn completes when the locks of the joined waits have come, if it needs them
    */
   record Lot(
       List<Arrival> pieces,
@@ -55,13 +58,17 @@ final class Backlog {
       List<Loan> granted,
       List<SharedWait> joined,
       List<Long> lenders,
-      Set<Need> barred) {
+      Set<Need> barred,
+      CompletableFuture<?> turn) {
     /** Only once, if any is granted. */
     Loan loan(PieceContext context) {
       Loan loan = granted.isEmpty() ? new Loan(context, partner) : granted.getFirst();
       loan.borrowFrom(lenders);
       granted.stream().skip(1).forEach(loan::merge);
       joined.forEach(wait -> loan.atEnd(wait::giveUp));
+      joined.stream()
+          .filter(wait -> wait.expected)
+          .forEach(wait -> loan.awaited().addAll(wait.path()));
       loan.barred().addAll(barred);
       loan.barred().removeAll(loan.awaited());
       return loan;
@@ -72,6 +79,9 @@ final class Backlog {
       new PriorityQueue<>(Comparator.comparingLong(piece -> piece.number));
 
   private final Set<SharedWait> waits = new LinkedHashSet<>(0);
+
+  /** The waits whose turns are near, and that have a partner to ask. */
+  private final SequencedSet<SharedWait> near = new LinkedHashSet<>(0);
 
   /** The wait that a newcomer may join. */
   private final Map<List<Need>, SharedWait> byPath = new HashMap<>(0);
@@ -121,7 +131,14 @@ final class Backlog {
     return wait != null && wait.join(piece);
   }
 
-  /** Returns whether any member is left to use the locks. */
+  /** A crowd shares its one trip under the locks, and would not gain by another run. */
+  void noteNear(SharedWait wait) {
+    if (waits.contains(wait) && queue.size() + waiting() <= FEW) {
+      near.add(wait);
+    }
+  }
+
+  /** Returns whether any piece is left to use the locks. */
   boolean end(SharedWait wait, @Nullable Loan locks) {
     forget(wait);
     List<Arrival> members = wait.dismiss();
@@ -131,11 +148,12 @@ final class Backlog {
       grantedPieces += members.size();
       movedAt = System.nanoTime();
     }
-    return !members.isEmpty();
+    return !members.isEmpty() || wait.expected;
   }
 
   private void forget(SharedWait wait) {
     waits.remove(wait);
+    near.remove(wait);
     byPath.remove(wait.path(), wait);
   }
 
@@ -147,7 +165,7 @@ final class Backlog {
   }
 
   boolean hasWork() {
-    return !queue.isEmpty() || !granted.isEmpty();
+    return !queue.isEmpty() || !granted.isEmpty() || !near.isEmpty();
   }
 
   boolean hasWaits() {
@@ -174,7 +192,7 @@ final class Backlog {
    * few times, however long the queue is.
    */
   long restNanos() {
-    if (waits.isEmpty() || !granted.isEmpty()) {
+    if (waits.isEmpty() || !granted.isEmpty() || !near.isEmpty()) {
       return 0;
     }
     int waiting = waiting();
@@ -190,19 +208,27 @@ final class Backlog {
 
   /** Only if it {@link #hasWork}. */
   Lot take() {
+    SharedWait next = granted.isEmpty() && !near.isEmpty() ? near.getFirst() : null;
     Address partner =
-        granted.isEmpty()
-            ? queue.element().piece().partner()
-            : granted.getFirst().partner().address();
-    boolean crowded = queue.size() + waiting() > FEW;
+        next != null
+            ? next.partner()
+            : granted.isEmpty()
+                ? queue.element().piece().partner()
+                : granted.getFirst().partner().address();
+    boolean crowded = next == null && queue.size() + waiting() > FEW;
     List<Long> lenders = new ArrayList<>(0);
     List<SharedWait> joined = new ArrayList<>(0);
     Set<Need> barred = new HashSet<>(0);
     for (SharedWait wait : List.copyOf(waits)) {
-      if (crowded && wait.owner() != 0) {
+      boolean goesAlong =
+          Objects.equals(wait.partner(), partner)
+              && (crowded || near.contains(wait))
+              && (next == null ? isGranted(wait.awaited()) : wait.awaited().equals(next.awaited()));
+      if ((crowded || goesAlong) && wait.owner() != 0) {
         lenders.add(wait.owner());
       }
-      if (crowded && isGranted(wait.awaited()) && Objects.equals(wait.partner(), partner)) {
+      if (goesAlong) {
+        wait.expected = next != null;
         forget(wait);
         List<Arrival> members = wait.dismiss();
         queue.addAll(members);
@@ -214,7 +240,13 @@ final class Backlog {
     }
     List<Arrival> pieces =
         takeFirst(Math.clamp(grantedPieces, limitFor(partner), MAX_BATCH), partner);
-    Lot lot = new Lot(pieces, partner, crowded, List.copyOf(granted), joined, lenders, barred);
+    CompletableFuture<?> turn =
+        next == null
+            ? CompletableFuture.completedFuture(null)
+            : CompletableFuture.anyOf(
+                joined.stream().map(wait -> wait.turn).toArray(CompletableFuture[]::new));
+    Lot lot =
+        new Lot(pieces, partner, crowded, List.copyOf(granted), joined, lenders, barred, turn);
     granted.clear();
     grantedPieces = 0;
     return lot;

@@ -54,6 +54,11 @@ final class Lane {
     }
   }
 
+  /** For a wait whose turn is near. Its pieces ask their partner while the row is on its way. */
+  void askAhead(SharedWait wait) {
+    var _ = ifOpen(() -> backlog.noteNear(wait));
+  }
+
   private boolean ifOpen(Runnable addition) {
     synchronized (this) {
       if (closed) {
@@ -154,7 +159,7 @@ final class Lane {
       loan.partner().follow(lines.apply(partner));
     }
     WholeBatch whole = new WholeBatch(context, loan, lot.pieces());
-    whole.play(lot.crowded()).forEach(this::setAside);
+    whole.play(lot.crowded(), lot.turn()).forEach(this::setAside);
     waitsForStorage = whole.waitedForStorage();
   }
 
@@ -172,6 +177,7 @@ final class Lane {
 
   private void keep(SharedWait wait) {
     Loan loan = wait.awaitLocks();
+    wait.turn.complete(null);
     if (loan != null && wait.isBetterWithoutLocks()) {
       loan.end();
       loan = null;

@@ -73,6 +73,12 @@ final class SharedWait {
 
   private volatile BooleanSupplier hasItsLocks = () -> false;
 
+  /** Completes once it has its locks, or has failed to get them. */
+  final CompletableFuture<Void> turn = new CompletableFuture<>();
+
+  /** Whether its members are in a batch that counts on its locks. Its lane guards this. */
+  boolean expected;
+
   /** The lock that is waited for now, and who is in the way. */
   private volatile Need awaited;
 
@@ -186,6 +192,9 @@ final class SharedWait {
   private void await(Need.Here need, Loan loan, Waiting waiting) {
     Holder holder = loan.holderIn(need.writer());
     holder.waitFor(sessions, System.nanoTime() - seniorityNanos(need));
+    if (need.equals(path.getLast())) {
+      holder.beBrief(this::noteTurnNear);
+    }
     isFollowed = () -> need.writer().locks().hasWaitersBehind(holder, need.key());
     loan.await(
         need,
@@ -198,6 +207,16 @@ final class SharedWait {
                   () -> need.equals(path.getLast()) && event.state() == Future.State.SUCCESS;
               waiting.until(event, inTheWay);
             }));
+  }
+
+  private void noteTurnNear() {
+    if (partner() != null && isAllHere()) {
+      Thread.startVirtualThread(() -> lane.askAhead(this));
+    }
+  }
+
+  private boolean isAllHere() {
+    return path.stream().allMatch(Need.Here.class::isInstance);
   }
 
   private long seniorityNanos(Need need) {
@@ -228,7 +247,7 @@ final class SharedWait {
         && first.waits() <= WAITS_WITHOUT_KEEPING
         && !first.hasLostItsTurn()
         && !hasWaitedFor(TimeLimits.LOCK_KEPT)
-        && path.stream().allMatch(Need.Here.class::isInstance);
+        && isAllHere();
   }
 
   /** Returns the members that are left, in the order in which they came. */

@@ -1,0 +1,35 @@
+package turntable.engine.write.lock;
+
+import java.util.List;
+
+/**
+ * Takes a row's <i>brief</i> waiters through it together. Those are lone writes and pieces, which
+ * pass it on without waiting for a client. See journal/decisions/groups-at-a-row.md.
+ */
+final class Groups {
+  /** Whether those behind a waiter that has got the row may form a group with it. */
+  static boolean isOpenedBy(Lock.Waiter admitted) {
+    return admitted.holder().isBrief() && !admitted.holder().inGroup;
+  }
+
+  /** Tells the brief waiters at the head of a queue that their turns are near. */
+  static void call(List<Lock.Waiter> queue) {
+    for (Lock.Waiter waiter : queue) {
+      if (!waiter.holder().isBrief()) {
+        return;
+      }
+      waiter.holder().joinGroup();
+    }
+  }
+
+  /** The first place from this one on that does not part a group. */
+  static int placeBehind(List<Lock.Waiter> queue, int wanted) {
+    int place = wanted;
+    while (place < queue.size() && queue.get(place).holder().inGroup) {
+      place++;
+    }
+    return place;
+  }
+
+  private Groups() {}
+}
