@@ -1,6 +1,10 @@
 package turntable.engine.write.lock;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.util.List;
+import java.util.Map;
 
 /**
  * Takes a row's <i>brief</i> waiters through it together. Those are lone writes and pieces, which
@@ -10,6 +14,20 @@ final class Groups {
   /** Whether those behind a waiter that has got the row may form a group with it. */
   static boolean isOpenedBy(Lock.Waiter admitted) {
     return admitted.holder().isBrief() && !admitted.holder().inGroup;
+  }
+
+  /**
+   * Moves all brief waiters to the head. The others then follow one another, and only the first has
+   * commits to wait for. Each is passed once, as no brief one is left ahead of it.
+   */
+  static void gather(List<Lock.Waiter> queue) {
+    if (queue.stream().noneMatch(Lock.Waiter::inTurn)) {
+      Map<Boolean, List<Lock.Waiter>> brief =
+          queue.stream().collect(partitioningBy(waiter -> waiter.holder().isBrief()));
+      queue.clear();
+      queue.addAll(requireNonNull(brief.get(true)));
+      queue.addAll(requireNonNull(brief.get(false)));
+    }
   }
 
   /** Tells the brief waiters at the head of a queue that their turns are near. */

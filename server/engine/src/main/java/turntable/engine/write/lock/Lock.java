@@ -426,6 +426,9 @@ final class Lock {
     if (waiters.isEmpty()) {
       wantedByWaiters = 0;
     } else if (opensGroup) {
+      if (waiters.size() >= LONG_QUEUE) {
+        Groups.gather(waiters);
+      }
       Groups.call(waiters);
     }
   }
