@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ import turntable.proxy.dispatch.staged.Folder;
 import turntable.proxy.dispatch.staged.HiddenWrites;
 import turntable.proxy.dispatch.staged.LockCheck;
 import turntable.proxy.dispatch.staged.NamedLocks;
+import turntable.proxy.dispatch.staged.OwedCheck;
 import turntable.proxy.dispatch.staged.ReadRedefinedException;
 import turntable.proxy.dispatch.staged.StagedTable;
 import turntable.proxy.dispatch.staged.StagedWork;
@@ -80,8 +82,14 @@ public final class StagedTransaction implements Transaction {
   private final StagedWork work = new StagedWork();
   private @Nullable ReadPoint pinned;
 
-  /** The read point that confirmed its locks once {@code stagedStep} was staged, if any did. */
+  /**
+   * The read point that confirmed its locks once {@code stagedStep} was staged, if any did. While a
+   * check is owed, it is instead the table as its writer had it then.
+   */
   private @Nullable ReadPoint afterStaging;
+
+  private boolean mayOweCheck;
+  private @Nullable OwedCheck owed;
 
   private int stagedStep;
   private @Nullable Marks marks;
@@ -293,8 +301,7 @@ public final class StagedTransaction implements Transaction {
         }
         budget.forgiveWork();
         stamps.add(done.staged().id());
-        stage(done.target(), done.definition(), done.staged(), done.writer())
-            .sealedAhead(done.sealed());
+        stage(done, done.staged(), point, budget);
       }
       ReadSet reads = work.reads();
       if (reads != null) {
@@ -333,6 +340,67 @@ public final class StagedTransaction implements Transaction {
   /** Whether an error may come from rows that are newer than the statement's read point. */
   private static boolean tellsOfRows(SqlException error) {
     return error.state().code().startsWith("2");
+  }
+
+  private void stage(Writing.Done done, StagedPart part, ReadPoint point, RetryBudget budget) {
+    LockCheck check = new LockCheck(links, owner, work);
+    Request.Target asked = done.target();
+    if (!mayOweCheck || asked.position() != point.position() || !mayChangeUnchecked(asked)) {
+      stage(asked, done.definition(), part, done.writer()).sealedAhead(done.sealed());
+      settleLocks();
+      return;
+    }
+    work.add(owner.step(), asked, done.definition(), part, done.writer())
+        .sealedAhead(done.sealed());
+    if (OwedCheck.suits(check)) {
+      owed = OwedCheck.start(check, budget);
+      afterStaging = asWriterHad(asked.head(), part, point);
+    } else {
+      afterStaging = readPoint(new long[] {asked.head().id()});
+    }
+    stagedStep = owner.step();
+  }
+
+  /** Its lock on the table keeps off whatever a newer read point would have to show. */
+  private boolean mayChangeUnchecked(Request.Target table) {
+    return !isolated && owed == null && work.holds(table.head().id(), LockMode.ROW_EXCLUSIVE);
+  }
+
+  private static ReadPoint asWriterHad(TableHead head, StagedPart lock, ReadPoint point) {
+    long version = Math.max(head.version(), lock.baseVersion());
+    return new ReadPoint(
+        version == head.version() ? point.position() : lock.basePosition(),
+        point.definitionsAt(),
+        Map.of(
+            head.id(),
+            new TableHead(head.id(), version, head.definedAt(), head.route(), head.rows())));
+  }
+
+  @Override
+  public <T> T lockToChange(Supplier<T> lock) {
+    mayOweCheck = true;
+    try {
+      return lock.get();
+    } finally {
+      mayOweCheck = false;
+    }
+  }
+
+  @Override
+  public void settleLocks() {
+    if (owed != null) {
+      try (RetryBudget budget = RetryBudget.resume()) {
+        owed.settle(budget);
+        owed = null;
+      } catch (LockLostException lost) {
+        throw lost.error();
+      }
+    }
+  }
+
+  @Override
+  public void forgetOwedCheck() {
+    owed = null;
   }
 
   /**

@@ -83,6 +83,18 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   void confirmLocks();
 
   /**
+   * Has a write's rows locked. The read point that must follow may then go beside their change, so
+   * the caller owes {@link #settleLocks}.
+   */
+  <T> T lockToChange(Supplier<T> lock);
+
+  /** Call it before the client hears of rows from {@link #lockToChange}, even by an error. */
+  void settleLocks();
+
+  /** For when the statement that owes {@link #settleLocks} has ended, well or not. */
+  void forgetOwedCheck();
+
+  /**
    * Takes a lock that lasts through flips, but that the commit does not check. A failure may end it
    * unnoticed, so no change may rely on it. ACCESS SHARE also lasts through new definitions.
    *

@@ -33,6 +33,7 @@ import turntable.kernel.operator.Pace;
 import turntable.kernel.vector.Batches;
 import turntable.metadata.Rights;
 import turntable.proxy.dispatch.QueryView;
+import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.fleet.Supplies;
@@ -133,6 +134,7 @@ final class PiecedWrite {
   private boolean sentAny;
   private boolean computedAll;
   private boolean mayCheck;
+  private boolean mayOweCheck;
 
   /** How many other writes of the target have begun inside this statement. */
   private long overtaken;
@@ -218,7 +220,7 @@ final class PiecedWrite {
       PiecedWrite write =
           new PiecedWrite(host, confirmed, run, false, invocation.wantedRows(), early, writer);
       try {
-        long count = write.writeAll(sinks.apply(write), invocation.supplied());
+        long count = write.writeAndSettle(sinks.apply(write), invocation.supplied());
         return run.answer(write.answer(null), count, invocation);
       } catch (RerunException rerun) {
         throw write.sentAny ? Conflicts.definitionChanged() : rerun;
@@ -242,6 +244,27 @@ final class PiecedWrite {
     } catch (RuntimeException failure) {
       run.close();
       throw failure;
+    }
+  }
+
+  /** Meanwhile its rows may go to their writer beside the read point that follows their locks. */
+  private long writeAndSettle(ChangeSink sink, @Nullable Supplies supplied) {
+    mayOweCheck = early == null && !amongOthers && program.fires() != null;
+    if (!mayOweCheck) {
+      return writeAll(sink, supplied);
+    }
+    Transaction work = host.transaction().work();
+    // It may be inside a trigger of another write.
+    work.settleLocks();
+    try {
+      long count = writeAll(sink, supplied);
+      work.settleLocks();
+      return count;
+    } catch (SqlException error) {
+      work.settleLocks();
+      throw error;
+    } finally {
+      work.forgetOwedCheck();
     }
   }
 
@@ -431,7 +454,9 @@ final class PiecedWrite {
    * that are gone, or that this transaction has changed since.
    */
   Map<@Nullable Object, @Nullable Object[]> lock(List<@Nullable Object[]> lot) {
-    return offer(lot, true, false);
+    return mayOweCheck
+        ? host.transaction().work().lockToChange(() -> offer(lot, true, false))
+        : offer(lot, true, false);
   }
 
   private Map<@Nullable Object, @Nullable Object[]> offer(

@@ -18,17 +18,21 @@ public final class Notices {
 
   private final Client client;
   private final Nesting nesting;
+  private final Runnable beforeEach;
   private final List<Notice> held = new ArrayList<>(0);
   private int holders;
   private long characters;
   private long sent;
 
-  Notices(Client client, Nesting nesting) {
+  /** {@code beforeEach} throws if the client must not hear it. */
+  Notices(Client client, Nesting nesting, Runnable beforeEach) {
+    this.beforeEach = beforeEach;
     this.client = client;
     this.nesting = nesting;
   }
 
   public void send(String severity, SqlException notice) {
+    beforeEach.run();
     if (holders == 0) {
       client.notice(severity, notice);
       return;

@@ -109,7 +109,7 @@ public final class Session implements AdvisoryLocks.Holder {
     this.database = database;
     this.services = services;
     this.client = client;
-    this.notices = new Notices(client, nesting);
+    this.notices = new Notices(client, nesting, () -> transaction().settleLocks());
     this.introspection = introspection;
     this.processId = processId;
     this.secret = secret;

@@ -515,6 +515,13 @@ public final class TransactionState {
     }
   }
 
+  /** See {@link Transaction#settleLocks}. */
+  public void settleLocks() {
+    if (work != null) {
+      work.settleLocks();
+    }
+  }
+
   public SessionMemory memory() {
     return memory;
   }
