@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
@@ -912,8 +913,19 @@ final class PiecedWrite {
     if (step != null && here.rows() == null && program.subqueryLock() == null && !sentAny) {
       invocation = step.leaveToWriter(piece, invocation);
     }
-    Result result =
-        sentRows < LONG_ROWS ? writer.apply(part, invocation) : asWork(part, invocation);
+    boolean hasTable =
+        mayOweCheck && sentAny && host.transaction().hasTaken(table.id(), LockMode.ROW_EXCLUSIVE);
+    Result result;
+    try {
+      result = sentRows < LONG_ROWS ? writer.apply(part, invocation) : asWork(part, invocation);
+    } catch (RerunException.TableWasLocked suspected) {
+      if (!hasTable) {
+        throw suspected;
+      }
+      // Nobody can have locked it. After a failure, only a newer point shows its writer that.
+      point = runner.readPoint(piece.statement().tableIds());
+      result = writer.apply(new Confirmed(piece, runner, point, confirmed.entries()), invocation);
+    }
     sentAny = true;
     sentRows += changes.size();
     return result;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,40 @@ class LocksTest {
     assertThat(between).isNotDone();
     locks.release(repeated, 2, 2);
     assertThat(between).isCompleted();
+  }
+
+  /** Brief waiters are lower-case letters. Returns the turns, and a + where one has been called. */
+  private String turnsOf(String arrivals) {
+    StringBuilder turns = new StringBuilder();
+    Holder present = holder();
+    tryLock(present, ROW, LockMode.CHANGE, 1);
+    List<Holder> admitted = new ArrayList<>(List.of(present));
+    for (char name : arrivals.toCharArray()) {
+      Holder waiter = holder();
+      if (Character.isLowerCase(name)) {
+        waiter.beBrief(() -> turns.append('+'));
+      }
+      var _ =
+          queue(waiter, ROW, LockMode.CHANGE, 1)
+              .thenRun(() -> {
+                turns.append(name);
+                admitted.add(waiter);
+              });
+    }
+    while (!admitted.isEmpty()) {
+      locks.end(admitted.removeFirst(), 0);
+    }
+    return turns.toString();
+  }
+
+  @Test
+  void aShortQueueKeepsItsOrderAndCallsOnlyThoseThatNoClientIsAheadOf() {
+    assertThat(turnsOf("AbcdEfgH")).isEqualTo("Ab++cdEf+gH");
+  }
+
+  @Test
+  void briefWaitersOfALongQueueGoTogetherButPassNobodyBeforeTheFirstOnesTurn() {
+    assertThat(turnsOf("ABcDeFgHiJkLmNoPqRsT")).isEqualTo("ABc++++++++egikmoqsDFHJLNPRT");
   }
 
   /** The one row, or nothing. */
