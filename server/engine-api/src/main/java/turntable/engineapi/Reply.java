@@ -155,8 +155,8 @@ public sealed interface Reply {
    * Any other reply, from a request that called nextval. It has the last step of each sequence, the
    * latest last.
    *
-   * @param spare after {@link Again}, the values that the next attempt should take first. After
-   *     {@link Drafted}, those that the draft has.
+   * @param spare after {@link Again} or any reply to a keyed write, the values that the next
+   *     attempt should take first. After {@link Drafted}, those that the draft has.
    * @param unused what it drew for rows after one that failed. Only the proxy may give that back,
    *     since it would send the same draft or spare values again if this reply were lost.
    * @param trail with {@link Drafted}, and with the last reply to {@link Retrace.Later}

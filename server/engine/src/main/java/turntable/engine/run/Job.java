@@ -428,7 +428,7 @@ public final class Job {
       Retrace.Trail trail = trailFor(reply);
       return values.isEmpty() && unused.isEmpty() && trail == null
           ? reply
-          : new Reply.Drew(values, reply, goesOn ? spare.all() : List.of(), unused, trail);
+          : new Reply.Drew(values, reply, spare.forReply(goesOn), unused, trail);
     }
   }
 

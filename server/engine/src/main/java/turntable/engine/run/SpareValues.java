@@ -18,11 +18,18 @@ public final class SpareValues {
   private final List<Spare> all = new ArrayList<>(0);
   private final List<Spare> untaken = new ArrayList<>(0);
   private boolean open;
+  private boolean anyReply;
 
   public synchronized void open(List<Spare> given) {
     all.addAll(given);
     untaken.addAll(given);
     open = true;
+  }
+
+  /** For a keyed write, whose proxy may run it again whatever its reply. */
+  public synchronized void openForAnyReply() {
+    open = true;
+    anyReply = true;
   }
 
   /** Call it before any row is locked. */
@@ -57,7 +64,8 @@ public final class SpareValues {
     return values.size() >= MAX_DRAWS;
   }
 
-  synchronized List<Spare> all() {
-    return List.copyOf(all);
+  /** {@code goesOn} says that the reply itself asks for another attempt. */
+  synchronized List<Spare> forReply(boolean goesOn) {
+    return goesOn || anyReply ? List.copyOf(all) : List.of();
   }
 }

@@ -47,6 +47,7 @@ final class KeyedPath extends WritePath {
     if (run.program().changes().isReadSingly()) {
       return applySingly();
     }
+    run.job().spare().openForAnyReply();
     return apply(compute());
   }
 

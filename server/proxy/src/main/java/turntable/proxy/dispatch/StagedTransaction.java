@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
@@ -220,7 +221,10 @@ public final class StagedTransaction implements Transaction {
   @Override
   public @Nullable EarlyWrite early(Statement statement, Premises premises) {
     Relation target = statement.target();
-    return repeatable || target == null || work.hasAlone(target.id())
+    // An earlier writer does not tell a keyed write's proxy all the values that it has drawn.
+    boolean mayLeaveGap =
+        statement.drawsForSeveralRows() && links.catalog().version() < SequenceLease.SINCE_VERSION;
+    return repeatable || target == null || work.hasAlone(target.id()) || mayLeaveGap
         ? null
         : EarlyWrite.of(
             links,

@@ -87,7 +87,8 @@ public final class BusyRow {
         String.format(
             Locale.ROOT,
             "%.2f trips a transfer; mean and longest waits",
-            trips * (load.lone() + load.pieces() + load.steps())
+            trips
+                * (load.lone() + load.pieces() + load.steps())
                 / (load.pieces() + load.steps())
                 / (last - WARM_UP)));
     waits.forEach((kind, taken) -> {

@@ -514,7 +514,14 @@ class ClusterSimulationTest {
             "a flip: 11, then 12",
             "a new column: 11, then 12",
             "a new default: 0, then 11",
-            "a lost right: 42501, then 11");
+            "a lost right: 42501, then 11",
+            "a late duplicate: 11, then 12",
+            "three rows, a duplicate: 23505, then 32",
+            "three rows, a flip: 31 32 33, then 34",
+            "three rows, a new column: 31 32 33, then 34",
+            "three rows, a new default: 0 0 0, then 31",
+            "three rows, a lost right: 42501, then 31",
+            "three rows, a late duplicate: 23505, then 33");
   }
 
   /** A count that rises is a regression. One that falls belongs here and in the manual. */
@@ -529,6 +536,13 @@ class ClusterSimulationTest {
                 assertThat(counted.startsWith(SPREAD) ? spread : figuresOf(counted))
                     .as("%s%nin place of%n%s", counted, expected)
                     .containsExactly(figuresOf(expected), within(0.35)));
+  }
+
+  /** It took 2.1 trips while each waiter had a turn of its own. Its clients need 0.9. */
+  @Test
+  void briefWaitersPassABusyRowTogether() throws Exception {
+    assertThat(figuresOf(simulate(BusyRow.class, 0, 1, "mix, 60 clients").getFirst())[1])
+        .isLessThan(1.55);
   }
 
   /** Its queues' means differ by up to 0.6 from seed to seed, on the same code. */

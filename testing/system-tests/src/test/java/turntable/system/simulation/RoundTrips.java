@@ -50,6 +50,8 @@ public final class RoundTrips {
   private static final String INSERT =
       "INSERT INTO entries (account, amount) VALUES ($1, 1) RETURNING id";
 
+  private static final String TRIGGERED = "transfer with a trigger";
+
   /** Each statement is a request of its own. With {@code holds}, it keeps row $1 locked. */
   private record Work(String name, boolean holds, List<String> requests) {
     Work(String name, boolean holds, String... requests) {
@@ -104,7 +106,15 @@ public final class RoundTrips {
               INSERT,
               INSERT,
               INSERT,
-              "COMMIT"));
+              "COMMIT"),
+          new Work(
+              "update, and insert three rows",
+              true,
+              "BEGIN",
+              DEBIT,
+              INSERT.replace("($1, 1)", "($1, 1), ($1, 2), ($1, 3)"),
+              "COMMIT"),
+          new Work(TRIGGERED, true, "BEGIN", CREDIT, DEBIT, "COMMIT"));
 
   private static final Work SPREAD = new Work("transfers to many writers' tables", true);
 
@@ -207,6 +217,12 @@ public final class RoundTrips {
     }
     client.run(
         "CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts, amount bigint)");
+    if (work.name().equals(TRIGGERED)) {
+      client.run(
+          "CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'");
+      client.run(
+          "CREATE TRIGGER pass BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION pass()");
+    }
   }
 
   static void slowLinks(Testbed bed) {

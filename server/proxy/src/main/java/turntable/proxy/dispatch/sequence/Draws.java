@@ -83,9 +83,12 @@ public interface Draws {
 
   /** For a value that was never noted, and that no run will take. */
   default void giveBack(Reply.LastValue unseen) {
-    DrawLog.Run run =
+    giveBackUnseen(
         new DrawLog.Run(
-            unseen.sequenceId(), new SequenceRef.Drawn(unseen.value(), 0, 1), unseen.turn());
+            unseen.sequenceId(), new SequenceRef.Drawn(unseen.value(), 0, 1), unseen.turn()));
+  }
+
+  default void giveBackUnseen(DrawLog.Run run) {
     note(new Reply.Drew(List.of(), new Reply.Done(), List.of(), List.of(run), null));
   }
 

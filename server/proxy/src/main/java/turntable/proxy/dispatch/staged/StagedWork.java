@@ -87,13 +87,28 @@ public final class StagedWork {
   private @Nullable Tenures tenures;
   private @Nullable ReadSet reads;
 
-  private record Drawn(Statement statement, List<Reply.LastValue> values) {}
+  private record Drawn(Statement statement, List<Reply.LastValue> values, List<Reply.Spare> runs) {}
 
   private @Nullable Drawn drawn;
 
   /** Keeps the values of a run that is thrown away, so that the next leaves no gap. */
   public void keepDrawn(Statement statement, List<Reply.LastValue> values) {
-    drawn = new Drawn(statement, values);
+    drawn = new Drawn(statement, values, List.of());
+  }
+
+  /** As {@link #keepDrawn}, for one that has drawn for several rows. */
+  public void keepSpare(Statement statement, List<Reply.Spare> runs) {
+    drawn = new Drawn(statement, List.of(), runs);
+  }
+
+  /** They are given out once, as the run that gets them may give some back. */
+  public List<Reply.Spare> takeSpare(Statement statement) {
+    if (drawn == null || drawn.runs().isEmpty() || !drawn.statement().equals(statement)) {
+      return List.of();
+    }
+    List<Reply.Spare> runs = drawn.runs();
+    drawn = null;
+    return runs;
   }
 
   public List<Reply.LastValue> drawnFor(Statement statement) {

@@ -11,38 +11,45 @@ import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 
 /**
- * Tells the inserts of one row whose only volatile calls each draw once from a sequence of their
- * own. Given the same values, a second run of one does just what the first would have done.
+ * The inserts of listed rows whose only volatile calls draw from sequences as the rows are made.
+ * Given the same values, a second run of one does just what the first would have done.
  */
-final class SerialInserts {
-  private SerialInserts() {}
+enum SerialInserts {
+  NONE,
+  /** It draws once from each of its sequences. */
+  ONE_ROW,
+  SEVERAL_ROWS;
 
-  static boolean include(BoundStatement bound) {
+  static SerialInserts of(BoundStatement bound) {
     if (!(bound.program() instanceof Program.Write<Plan> write)
         || write.command() != Program.Command.INSERT) {
-      return false;
+      return NONE;
     }
     Plan rows = write.changes();
     while (rows instanceof Plan.Project project) {
       rows = project.input();
     }
     Set<Long> sequences = new HashSet<>();
-    return rows instanceof Plan.Values values
-        && values.rows().size() == 1
-        && write.queries().stream()
+    if (!(rows instanceof Plan.Values values)) {
+      return NONE;
+    }
+    boolean several = values.rows().size() > 1;
+    boolean onlyDraws =
+        write.queries().stream()
             .noneMatch(query ->
                 Plans.anyExpression(
                     query,
                     expr ->
                         expr instanceof Expr.Call call
                             && call.function().volatility() == ScalarFunction.Volatility.VOLATILE
-                            && !(query.equals(write.changes()) && isFirstDraw(call, sequences))))
-        && !sequences.isEmpty();
+                            && !(query.equals(write.changes())
+                                && isDraw(call, sequences, several))));
+    return !onlyDraws || sequences.isEmpty() ? NONE : several ? SEVERAL_ROWS : ONE_ROW;
   }
 
-  private static boolean isFirstDraw(Expr.Call call, Set<Long> sequences) {
+  private static boolean isDraw(Expr.Call call, Set<Long> sequences, boolean mayRepeat) {
     return call.function().equals(Functions.nextValue())
         && call.arguments().getFirst() instanceof Expr.Constant(Long sequenceId, var _)
-        && sequences.add(sequenceId);
+        && (sequences.add(sequenceId) || mayRepeat);
   }
 }

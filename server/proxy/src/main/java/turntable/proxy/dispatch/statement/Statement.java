@@ -48,7 +48,7 @@ public final class Statement {
   private final Odds earlyOdds = new Odds();
   private volatile @Nullable Boolean keyed;
   private volatile @Nullable KeyRead keyRead;
-  private volatile @Nullable Boolean keyedInTransaction;
+  private volatile @Nullable SerialInserts serials;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
   private volatile @Nullable PlanHash planHash;
@@ -246,10 +246,18 @@ public final class Statement {
 
   /** As {@link #isKeyedWrite}, in a transaction. That keeps what a first run has drawn. */
   public boolean isKeyedInTransaction() {
-    Boolean known = keyedInTransaction;
+    return isKeyedWrite() || serials() != SerialInserts.NONE;
+  }
+
+  /** Whether it is keyed in a transaction, and may draw many values of one sequence. */
+  public boolean drawsForSeveralRows() {
+    return serials() == SerialInserts.SEVERAL_ROWS;
+  }
+
+  private SerialInserts serials() {
+    SerialInserts known = serials;
     if (known == null) {
-      keyedInTransaction =
-          known = isKeyedWrite() || (readsOnlyItsRows() && SerialInserts.include(bound));
+      serials = known = readsOnlyItsRows() ? SerialInserts.of(bound) : SerialInserts.NONE;
     }
     return known;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -21,6 +22,7 @@ import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.retry.RerunException;
+import turntable.proxy.dispatch.sequence.Draws;
 import turntable.proxy.dispatch.staged.LockCheck;
 import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.sql.SqlState;
@@ -64,18 +66,19 @@ public final class KeyedWriting {
     try {
       return follow(attempt, request, exchange, node);
     } catch (RerunException again) {
-      if (work != null) {
-        leaveNoGap(drawnBy(exchange), work);
+      Reply.Drew drew = drewIn(exchange);
+      if (work != null && drew != null) {
+        leaveNoGap(drew, work);
       }
       throw again;
     }
   }
 
-  private static List<Reply.LastValue> drawnBy(Exchange exchange) {
+  private static Reply.@Nullable Drew drewIn(Exchange exchange) {
     return exchange.reply().state() == Future.State.SUCCESS
             && exchange.reply().resultNow().withoutTimes() instanceof Reply.Drew drew
-        ? drew.values()
-        : List.of();
+        ? drew
+        : null;
   }
 
   private boolean isConfirmed(Reply.LastValue drawn) {
@@ -84,14 +87,23 @@ public final class KeyedWriting {
   }
 
   /** The next run takes the values, unless they were drawn under a lease for a plan that is old. */
-  private void leaveNoGap(List<Reply.LastValue> drawn, StagedWork work) {
-    if (!drawn.isEmpty()) {
-      work.keepDrawn(write.statement, drawn.stream().filter(this::isConfirmed).toList());
+  private void leaveNoGap(Reply.Drew drew, StagedWork work) {
+    List<Reply.LastValue> kept = drew.values().stream().filter(this::isConfirmed).toList();
+    Draws draws = write.invocation.draws();
+    if (!write.statement.drawsForSeveralRows()) {
+      work.keepDrawn(write.statement, kept);
+      if (meanwhile == null) {
+        drew.values().stream().filter(last -> last.lineage() != 0).forEach(draws::giveBack);
+      }
+      return;
     }
+    Predicate<Reply.Spare> stays =
+        run -> kept.stream().anyMatch(last -> last.sequenceId() == run.sequenceId());
+    work.keepSpare(write.statement, drew.spare().stream().filter(stays).toList());
     if (meanwhile == null) {
-      drawn.stream()
-          .filter(last -> last.lineage() != 0)
-          .forEach(write.invocation.draws()::giveBack);
+      drew.spare().reversed().stream()
+          .filter(stays.negate())
+          .forEach(run -> draws.giveBackUnseen(run.asRun()));
     }
   }
 
@@ -115,7 +127,8 @@ public final class KeyedWriting {
     if (!(reply instanceof Reply.Written written)) {
       throw failureOf(reply, node);
     }
-    if (!drawnBy(exchange).stream().allMatch(this::isConfirmed)) {
+    Reply.Drew drew = drewIn(exchange);
+    if (drew != null && !drew.values().stream().allMatch(this::isConfirmed)) {
       throw new RerunException.NeedsReadPoint();
     }
     write.invocation.watched().report(written.keyReports());

@@ -43,7 +43,7 @@ final class SnapshotWriting {
   private int draftStep;
 
   /** The sequence values that attempts without effect have drawn, or else those of the draft. */
-  private List<Reply.Spare> spare = List.of();
+  private List<Reply.Spare> spare;
 
   private List<ChanceLog.Entry> chances = List.of();
 
@@ -51,6 +51,8 @@ final class SnapshotWriting {
     this.write = write;
     this.mode = mode;
     this.input = input;
+    StagedWork work = write.scope().work();
+    this.spare = work == null ? List.of() : work.takeSpare(write.statement);
   }
 
   /** Null if there is to be another. */
