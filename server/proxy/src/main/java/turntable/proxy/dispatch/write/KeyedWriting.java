@@ -114,9 +114,7 @@ public final class KeyedWriting {
     meanwhile = work == null ? null : confirm(exchange, work);
     attempt.whileWaiting(() -> {
       withdrawIfFlipped(exchange);
-      if (work != null) {
-        new LockCheck(write.links, write.owner, work).renewLeases(write.budget);
-      }
+      write.renewLeases();
     });
     Reply reply = attempt.await(request, exchange);
     if (reply instanceof Reply.Again(Reply.Why why)

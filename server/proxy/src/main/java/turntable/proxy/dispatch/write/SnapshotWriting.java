@@ -74,6 +74,9 @@ final class SnapshotWriting {
     }
     WriteAttempt attempt = new WriteAttempt(write, engine, node);
     SnapshotWrite request = requestFor(attempt, target);
+    if (input instanceof Draft.Picked) {
+      attempt.whileWaiting(write::renewLeases);
+    }
     Supplies supplies = write.invocation.supplied();
     if (supplies != null) {
       write.links.open().startSupplying(attempt.id(), supplies);

@@ -131,6 +131,14 @@ public final class Writing {
     return scope.call(statement, shipment, invocation, node, resend);
   }
 
+  /** See {@link LockCheck#renewLeases}. */
+  void renewLeases() {
+    StagedWork work = scope.work();
+    if (work != null) {
+      new LockCheck(links, owner, work).renewLeases(budget);
+    }
+  }
+
   /** Has later attempts rely on nothing that a node has cached. False if they already do. */
   boolean startResending() {
     boolean first = !resend;
