@@ -118,6 +118,7 @@ public final class StagedTransaction implements Transaction {
   public ReadPoint readPoint(long[] tableIds) {
     try (RetryBudget budget = RetryBudget.resume()) {
       ReadPoint now = new LockCheck(links, owner, work).readPoint(tableIds, budget);
+      owed = null;
       return readsAt == 0 ? now : CallBasis.rewound(now, tableIds, readsAt);
     } catch (LockLostException lost) {
       throw lost.error();

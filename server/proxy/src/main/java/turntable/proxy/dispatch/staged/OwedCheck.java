@@ -1,6 +1,6 @@
 package turntable.proxy.dispatch.staged;
 
-import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.ReadPoint;
@@ -12,7 +12,7 @@ import turntable.sql.memory.Overdue;
  * A {@link LockCheck} whose read point is on its way while the statement goes on. The client must
  * hear nothing until it is settled.
  */
-public record OwedCheck(LockCheck check, CompletableFuture<ReadPoint> asked) {
+public record OwedCheck(LockCheck check, LongSet questions, CompletableFuture<ReadPoint> asked) {
   /** Whether one read point is likely to confirm all that the transaction holds. */
   public static boolean suits(LockCheck check) {
     StagedWork work = check.work();
@@ -24,10 +24,15 @@ public record OwedCheck(LockCheck check, CompletableFuture<ReadPoint> asked) {
   }
 
   public static OwedCheck start(LockCheck check, RetryBudget budget) {
-    LongSet ids = new LongArraySet();
-    check.askAboutLocks(ids);
+    LongSet ids = questionsOf(check);
     return new OwedCheck(
-        check, check.links().catalog().readPoint(ids.toLongArray(), budget.deadline()));
+        check, ids, check.links().catalog().readPoint(ids.toLongArray(), budget.deadline()));
+  }
+
+  private static LongSet questionsOf(LockCheck check) {
+    LongSet ids = new LongOpenHashSet();
+    check.askAboutLocks(ids);
+    return ids;
   }
 
   /** Throws LockLostException if a lock is gone for good. */
@@ -39,7 +44,8 @@ public record OwedCheck(LockCheck check, CompletableFuture<ReadPoint> asked) {
 
   private boolean showsLocksKept() {
     try {
-      return check.areKeptThrough(Overdue.await(asked));
+      // A trigger may have locked further tables meanwhile.
+      return questions.containsAll(questionsOf(check)) && check.areKeptThrough(Overdue.await(asked));
     } catch (RpcException _) {
       return false;
     }
