@@ -38,6 +38,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Fewer round trips in a transaction that is sent statement by statement](decisions/fewer-trips.md)
 - [Foreign keys and advisory locks rest on row locks](decisions/foreign-keys-and-advisory-locks.md)
 - [A stored function as one piece](decisions/functions-as-pieces.md)
+- [Groups at a row, and fewer trips for its holders](decisions/groups-at-a-row.md)
 - [Row triggers in a piece](decisions/triggers-in-pieces.md)
 - [Showing layered tables to Iceberg's readers](decisions/iceberg-snapshots.md)
 - [Where an index's entries live](decisions/index-layout.md)

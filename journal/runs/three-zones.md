@@ -123,4 +123,4 @@ A deeper queue serves no more: 47 a second with 200 clients. At 45,000 statement
 
 Together they would make about 140 transfers a second at this round trip, or 220,000 statements/s with all the rows. That is an estimate.
 
-The first two have since been built in 2a55c795d, which is not yet tested on quiet cores or by a second person. In the simulation a transfer then takes 1.2 trips in place of 2.2, with 100 clients.
+The first two were [built later](../decisions/groups-at-a-row.md). The third rested on a wrong count: the seven trips were five, and time in the nodes.

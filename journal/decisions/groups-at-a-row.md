@@ -1,0 +1,69 @@
+# Groups at a row, and fewer trips for its holders
+
+**Problem.** [In three zones](../runs/three-zones.md#where-that-rows-time-goes) the busiest row served 45 transfers a second at a round trip of 6 ms. Each queued piece kept it for a trip to its partner,
+and each client that went statement by statement first waited two trips for the commits before it. Later runs showed that the fee row fills even sooner, from the one payment in 100 that goes statement by statement.
+
+## The rule
+
+A waiter is *brief* if it passes the row on without waiting for a client: a lone write, or a piece at its last lock. When one gets the row, it opens a *group* (`Groups`).
+
+1. The brief waiters right behind it are told that their turns are near. Pieces among them ask their partners at once, side by side, and keep their places.
+2. In a queue of 16 or more, all brief waiters first move to the head. The clients then follow one another, and only the first has commits to wait for.
+
+Those who come during a group form the next. So a brief waiter never waits longer than in strict order, and a client is passed by one group. Runs of clients need no limit: one ends at the first brief waiter.
+
+| Option | Verdict |
+| --- | --- |
+| Ask ahead while a client has the row, and let the partner recall its locks | Saves one more trip for each group, about 4%. It needs a new message, and a transfer's other row is often busy too. Not built. |
+| The partner takes its locks back by itself | The catalog would reject the commit, and with it the busy row's whole chain. Not built. |
+| Ask only when no client is ahead, and keep the partner's locks for 10 ms and three trips at most | Chosen. No message is new, so a rolling upgrade needs nothing. |
+| Let later clients pass brief waiters, in runs of a fixed length | An earlier attempt, whose code is lost. It reached 1.23 trips with 100 clients. |
+| No longer let a lone piece [go of the row](busier-writer-leads.md) after its first waits | Tried on top of the first step: 1.79 trips in place of 1.67. It stays as it was. |
+
+The partner's locks belong to a batch with an id of its own, under which no wait is listed. So the detector sees no cycle through them, and the time limit ends any. A piece whose time runs out queues again.
+
+`BusyRow` counts the trips for each transfer in the simulation, with the peak day's mix and the clients' own trips. The floor is 0.9. Each row adds to the last, and is one seed.
+
+| | 10 clients | 60 | 200 | 60, with other busy rows | 60, with no client that goes statement by statement |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2.58 | 2.11 | 2.21 | 2.32 | 0.63 |
+| Pieces ask together | 2.58 | 1.67 | 1.59 | 1.89 | 0.46 |
+| Brief waiters move to the head | 2.58 | 1.33 | 1.14 | 1.45 | |
+
+Ten clients are held back by their own trips. **The clients that go statement by statement pay:** with 60, their mean wait rose from 30 trips to 41, while a lone update's fell from 36 to 23 and a piece's from 62 to 32.
+
+## A client's hold
+
+**Wrong guess: a transfer does not hold the row for seven trips.** It holds it for 5.5 if the row comes first and 3.5 if it comes last, which is what its client's messages and its commit need.
+With 20 ms between processes, a trip took 22 ms and the two holds 6.5 and 3.7. The one trip too many is the read point for a table that the proxy has not written for eight seconds. The rest was time in the nodes.
+By the benchmark's popularities that trip would cost about 4% at 250,000 statements/s, so it stays.
+
+A payment did have trips to spare. Its update of the fee row has triggers, and its next statement inserts three rows with serial values.
+
+| Change | Trips before | After | The hold in a queue of 16, without the client's trips |
+| --- | --- | --- | --- |
+| An insert of several rows starts early, as one of a single row did | 3 | 1 | 5.5 to 3.6 |
+| A triggered write goes beside the read point that follows its lock | 6 | 5 | No gain, as leases had run out in the queue |
+| Its leases are renewed while it waits | | | 4.5 to 3.7 |
+
+So a payment that follows a batch holds the fee row for 9.5 trips in place of 12.5, by count.
+
+- **The insert.** If its early run is thrown away, the next must take the same values. They pass as the spare values of any write that meets a flip, so those of rows after a bad one are given back. Earlier writers do not report them, so this waits for cluster version 7.
+- **The triggered write.** The lock's answer may tell of a commit that came after the transaction lost another lock. `BEFORE` triggers now see that row while the read point is on its way (`OwedCheck`), but no notice, error, `AFTER` trigger or answer comes before it.
+  The write runs on the version that its writer had at the lock. This is only for a transaction that has already written the table, whose lock on it keeps new definitions off.
+  The first build failed when a trigger locked a further table, about which the read point had not asked. `TriggersInPiecesTest` found that.
+
+What is left of the 9.5: two for the batch before it, two for its commit, two for its client, and 3.5 at writers. Running the triggers at the writer would spare two more.
+
+## The model
+
+`testing/model/groups.pml` has a piece, two lone writes and two clients. `BusyRowsTest` plays its cycle on the real code, and fails without the time limit or without the check before a notice, an error or an answer.
+
+| Rule | Taken out by | What Spin then finds |
+| --- | --- | --- |
+| A piece gives its partner's locks back in time | `NO_GIVING_BACK` | A deadlock that PostgreSQL lacks |
+| They are held under another id than its wait | `NO_OWN_NAME` | A false `40P01` |
+| It asks only when no client is ahead | `NO_CALL` | Its partner's row waits for that client |
+| A group takes no newcomers | `NO_CLOSED_GROUP` | A client is passed again and again |
+
+The owed check keeps the rule `NO_CHECK_BEFORE_ANSWER` of `locks.pml`, and has no model of its own.
