@@ -5,7 +5,7 @@ and each client that went statement by statement first waited two trips for the 
 
 ## The rule
 
-A waiter is *brief* if it passes the row on without waiting for a client: a lone write, or a piece at its last lock. When one gets the row, it opens a *group* (`Groups`).
+A waiter is *brief* if it passes the row on without waiting for a client: a lone write, or a piece at its last lock. When one gets the row, it opens a *group* (`BriefWaiters`).
 
 1. The brief waiters right behind it are told that their turns are near. Pieces among them ask their partners at once, side by side, and keep their places.
 2. In a queue of 16 or more, all brief waiters first move to the head. The clients then follow one another, and only the first has commits to wait for.

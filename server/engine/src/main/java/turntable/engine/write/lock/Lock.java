@@ -161,7 +161,7 @@ final class Lock {
     while (last >= 0 && waiters.get(last).step() <= 1) {
       last--;
     }
-    return Groups.placeBehind(waiters, Math.min(last + 2, waiters.size()));
+    return BriefWaiters.placeBehind(waiters, Math.min(last + 2, waiters.size()));
   }
 
   private void noteTurn() {
@@ -414,7 +414,7 @@ final class Lock {
         waiter.holder().noteKeptFor(0);
         // A request that was sent again may be further back, and must not wait for itself.
         blockedByAdmitted |= waiter.holder().waits.size() == 1 ? mode.blocked() : 0;
-        opensGroup |= key != null && Groups.isOpenedBy(waiter);
+        opensGroup |= key != null && BriefWaiters.opensGroup(waiter);
         waiter.granted().complete(null);
         if ((wantedByWaiters & ~blockedByAdmitted) == 0) {
           break;
@@ -427,9 +427,9 @@ final class Lock {
       wantedByWaiters = 0;
     } else if (opensGroup) {
       if (waiters.size() >= LONG_QUEUE) {
-        Groups.gather(waiters);
+        BriefWaiters.gather(waiters);
       }
-      Groups.call(waiters);
+      BriefWaiters.call(waiters);
     }
   }
 }

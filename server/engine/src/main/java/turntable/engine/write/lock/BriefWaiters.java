@@ -10,9 +10,9 @@ import java.util.Map;
  * Takes a row's <i>brief</i> waiters through it together. Those are lone writes and pieces, which
  * pass it on without waiting for a client. See journal/decisions/groups-at-a-row.md.
  */
-final class Groups {
+final class BriefWaiters {
   /** Whether those behind a waiter that has got the row may form a group with it. */
-  static boolean isOpenedBy(Lock.Waiter admitted) {
+  static boolean opensGroup(Lock.Waiter admitted) {
     return admitted.holder().isBrief() && !admitted.holder().inGroup;
   }
 
@@ -49,5 +49,5 @@ final class Groups {
     return place;
   }
 
-  private Groups() {}
+  private BriefWaiters() {}
 }
