@@ -45,7 +45,8 @@ public record OwedCheck(LockCheck check, LongSet questions, CompletableFuture<Re
   private boolean showsLocksKept() {
     try {
       // A trigger may have locked further tables meanwhile.
-      return questions.containsAll(questionsOf(check)) && check.areKeptThrough(Overdue.await(asked));
+      return questions.containsAll(questionsOf(check))
+          && check.areKeptThrough(Overdue.await(asked));
     } catch (RpcException _) {
       return false;
     }
