@@ -20,7 +20,7 @@ Those who come during a group form the next. So a brief waiter never waits longe
 | Let later clients pass brief waiters, in runs of a fixed length | An earlier attempt, whose code is lost. It reached 1.23 trips with 100 clients. |
 | No longer let a lone piece [go of the row](busier-writer-leads.md) after its first waits | Tried on top of the first step: 1.79 trips in place of 1.67. It stays as it was. |
 
-The partner's locks belong to a batch with an id of its own, under which no wait is listed. So the detector sees no cycle through them, and the time limit ends any. A piece whose time runs out queues again.
+The partner's locks belong to a batch with an id of its own, under which no wait is listed. So the detector sees no cycle through them, and the time limit ends any. A piece whose time runs out goes back to its first place, and does not ask ahead again. Otherwise a group of slow pieces would use up its waits.
 
 `BusyRow` counts the trips for each transfer in the simulation, with the peak day's mix and the clients' own trips. The floor is 0.9. Each row adds to the last, and is one seed.
 

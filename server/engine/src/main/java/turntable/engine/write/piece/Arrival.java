@@ -52,6 +52,9 @@ final class Arrival {
   /** Whether its partner must run it before it waits again. */
   boolean mustBeHeard;
 
+  /** Whether its row came too late once it had asked its partner ahead. It does not try again. */
+  boolean askedInVain;
+
   private final @Nullable StepMemo[] memos;
   private int waits;
   private boolean foretold;

@@ -91,7 +91,7 @@ final class SharedWait {
     this.first = first;
     this.awaited = path.getFirst();
     path.forEach(need -> since.put(need, first.waitingSince(need)));
-    this.senior = hasWaitedFor(SENIOR);
+    this.senior = first.askedInVain || hasWaitedFor(SENIOR);
     var _ = join(first);
   }
 
@@ -210,7 +210,7 @@ final class SharedWait {
   }
 
   private void noteTurnNear() {
-    if (partner() != null && isAllHere()) {
+    if (partner() != null && isAllHere() && !first.askedInVain) {
       Thread.startVirtualThread(() -> lane.askAhead(this));
     }
   }

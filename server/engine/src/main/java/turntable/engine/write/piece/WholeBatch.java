@@ -70,7 +70,10 @@ final class WholeBatch {
     try {
       if (partner.exists() && !crowded && !pieces.isEmpty()) {
         askPartnerFirst();
-        Futures.awaitFor(turn, AHEAD.toNanos() + AHEAD_TRIPS * services.catalog().roundTripNanos());
+        long patience = AHEAD.toNanos() + AHEAD_TRIPS * services.catalog().roundTripNanos();
+        if (!Futures.awaitFor(turn, patience)) {
+          pieces.forEach(piece -> piece.askedInVain = true);
+        }
       }
       runTimed(batch);
       if (partner.exists() && crowded) {
