@@ -16,11 +16,11 @@ Those who come during a group form the next. So a brief waiter never waits longe
 | --- | --- |
 | Ask ahead while a client has the row, and let the partner recall its locks | Saves one more trip for each group, about 4%. It needs a new message, and a transfer's other row is often busy too. Not built. |
 | The partner takes its locks back by itself | The catalog would reject the commit, and with it the busy row's whole chain. Not built. |
-| Ask only when no client is ahead, and keep the partner's locks for 10 ms and three trips at most | Chosen. No message is new, so a rolling upgrade needs nothing. |
+| Ask only when no client is ahead, and keep the partner's locks only while the row changes hands (`NearTurn`) | Chosen. No message is new, so a rolling upgrade needs nothing. |
 | Let later clients pass brief waiters, in runs of a fixed length | An earlier attempt, whose code is lost. It reached 1.23 trips with 100 clients. |
 | No longer let a lone piece [go of the row](busier-writer-leads.md) after its first waits | Tried on top of the first step: 1.79 trips in place of 1.67. It stays as it was. |
 
-The partner's locks belong to a batch with an id of its own, under which no wait is listed. So the detector sees no cycle through them, and the time limit ends any. A piece whose time runs out goes back to its first place, and does not ask ahead again. Otherwise a group of slow pieces would use up its waits.
+The partner's locks belong to a batch with an id of its own, under which no wait is listed. So the detector sees no cycle through them. A standstill of 10 ms and three trips ends any, and the whole wait lasts six of those at most. A piece whose time runs out goes back to its first place, and does not ask ahead again. Otherwise a group of slow pieces would use up its waits.
 
 `BusyRow` counts the trips for each transfer in the simulation, with the peak day's mix and the clients' own trips. The floor is 0.9. Each row adds to the last, and is one seed.
 

@@ -15,7 +15,6 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Address;
@@ -49,7 +48,6 @@ final class Backlog {
    * @param joined the waits whose members go along, and that end with it
    * @param lenders the owners whose locks it may use besides
    * @param barred the locks that earlier pieces still wait for
-   * @param turn completes when the locks of the joined waits have come, if it needs them
    */
   record Lot(
       List<Arrival> pieces,
@@ -59,7 +57,7 @@ final class Backlog {
       List<SharedWait> joined,
       List<Long> lenders,
       Set<Need> barred,
-      CompletableFuture<?> turn) {
+      NearTurn turn) {
     /** Only once, if any is granted. */
     Loan loan(PieceContext context) {
       Loan loan = granted.isEmpty() ? new Loan(context, partner) : granted.getFirst();
@@ -240,11 +238,7 @@ final class Backlog {
     }
     List<Arrival> pieces =
         takeFirst(Math.clamp(grantedPieces, limitFor(partner), MAX_BATCH), partner);
-    CompletableFuture<?> turn =
-        next == null
-            ? CompletableFuture.completedFuture(null)
-            : CompletableFuture.anyOf(
-                joined.stream().map(wait -> wait.turn).toArray(CompletableFuture[]::new));
+    NearTurn turn = new NearTurn(next == null ? List.of() : joined);
     Lot lot =
         new Lot(pieces, partner, crowded, List.copyOf(granted), joined, lenders, barred, turn);
     granted.clear();

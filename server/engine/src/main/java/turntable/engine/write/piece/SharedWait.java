@@ -116,6 +116,11 @@ final class SharedWait {
     return owner;
   }
 
+  /** Those who have the lock that it waits for. */
+  List<Holder> holders() {
+    return cause.blockers().holders();
+  }
+
   /** Whether it has been granted the last of them, and so is about to end. */
   boolean hasItsLocks() {
     return hasItsLocks.getAsBoolean();

@@ -1,11 +1,9 @@
 package turntable.engine.write.piece;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -13,7 +11,6 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engineapi.Reply;
 import turntable.net.EagerThreads;
-import turntable.sql.memory.Futures;
 
 /** Takes one batch of pieces from its first run until its commits are on their way. */
 final class WholeBatch {
@@ -28,14 +25,6 @@ final class WholeBatch {
 
   /** Many times the work of a piece whose rows are in memory. */
   static final long STORAGE_NANOS = 1_000_000;
-
-  /**
-   * With so many round trips, how long a batch keeps its partner's locks while its row is on its
-   * way. No deadlock is seen through that wait, so only this ends one.
-   */
-  private static final Duration AHEAD = Duration.ofMillis(10);
-
-  private static final int AHEAD_TRIPS = 3;
 
   private final PieceContext context;
   private final Services services;
@@ -63,15 +52,13 @@ final class WholeBatch {
   /**
    * Returns the runs of the pieces that must wait for a lock. All the others get their replies. In
    * a {@code crowded} lane, one more run of each piece would cost more than a trip under the locks.
-   * {@code turn} completes when the locks that the batch counts on have come.
    */
-  List<PieceRun> play(boolean crowded, CompletableFuture<?> turn) {
+  List<PieceRun> play(boolean crowded, NearTurn turn) {
     Commits commits = new Commits(services, batch.loan(), batch.serials());
     try {
       if (partner.exists() && !crowded && !pieces.isEmpty()) {
         askPartnerFirst();
-        long patience = AHEAD.toNanos() + AHEAD_TRIPS * services.catalog().roundTripNanos();
-        if (!Futures.awaitFor(turn, patience)) {
+        if (!turn.await(services.catalog().roundTripNanos())) {
           pieces.forEach(piece -> piece.askedInVain = true);
         }
       }
