@@ -55,6 +55,27 @@ So a payment that follows a batch holds the fee row for 9.5 trips in place of 12
 
 What is left of the 9.5: two for the batch before it, two for its commit, two for its client, and 3.5 at writers. Running the triggers at the writer would spare two more.
 
+## On real sockets
+
+The whole cluster and its load ran on four cores of a busy machine, and the builds ran in turn. `busy-row.sh` had a round trip of 6 ms. Cells are transfers a second in successive steps of 8 s, the first of them on a new cluster.
+
+| | 60 clients | 200 clients |
+| --- | --- | --- |
+| d6314d95, three clusters | 45, 60; 39, 54; 54, 61, 60 | 59; 58; 60, 63 |
+| Groups, with one fixed time limit for the partner's locks, two clusters | 37, 88; 45, 101 | 74; 74 |
+| They are kept while the row changes hands, one cluster | 79, 101, 111 | 103, 125 |
+
+The fixed limit had done well in the simulation, where computing takes no time. On these cores a large group most likely outlasted it; the time-outs were not counted.
+With 200 clients, a transfer that goes statement by statement and has the busy row last now waits about 450 ms, where it waited 170. A lone update waits 530 ms in place of 940.
+
+| One run each, a second | d6314d95 | Now |
+| --- | --- | --- |
+| Updates of one row, with 8 and with 200 clients | 1,244 and 3,767 | 1,505 and 3,884 |
+| TPC-B with 64 clients | 255 | 306 |
+| Untidy payments served of 400, with 256 connections and a round trip of 4 ms | 339 | 331 |
+
+None lost by more than such runs differ. **The shorter hold of a payment did not show.** Both builds fell seconds behind, with 2.6 of the four cores busy. By count, the payments that are sent statement by statement take only a fifth of the fee row at that rate, so something else bound them. That was not traced.
+
 ## The model
 
 `testing/model/groups.pml` has a piece, two lone writes and two clients. `BusyRowsTest` plays its cycle on the real code, and fails without the time limit or without the check before a notice, an error or an answer.
