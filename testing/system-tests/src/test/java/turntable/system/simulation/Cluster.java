@@ -57,6 +57,9 @@ final class Cluster {
     void start(Proxy proxy, Threads.Group process);
   }
 
+  /** A property for runs at real rates, at which the small limits would decide the outcome. */
+  static final String FULL_SIZE = "simulation.fullSize";
+
   final Wires wires;
   final SlowStore store;
   final List<Box> boxes = new ArrayList<>();
@@ -86,7 +89,7 @@ final class Cluster {
     relays = addresses(Role.RELAY, shape.relays() ? 2 : 0);
     storage =
         usual
-            ? StoredTables.Settings.defaults(16 << 20)
+            ? StoredTables.Settings.defaults(isFullSize() ? 512 << 20 : 16 << 20)
             : new StoredTables.Settings(
                 world.anyOf(List.of(shape.large() ? 1 << 20 : 20_000, 16 << 20)),
                 world.oneIn(8) ? 0 : 128,
@@ -100,13 +103,17 @@ final class Cluster {
             world.anyOf(List.of(60, 2_000)),
             1 << 20,
             10_000);
-    seeds.forEach(address -> addMember(address, tuning));
+    seeds.forEach(address -> addMember(address, isFullSize() ? Tuning.DEFAULT : tuning));
     add(Role.RELAY, relays.size(), this::runRelay);
     add(Role.ENGINE_A, 2, this::runEngine);
     add(Role.ENGINE_B, 2, this::runEngine);
     add(Role.PROXY, 2, proxy(clients));
     add(Role.CONTROLLER, 1, this::runCleanUp);
     safeRetention = shape.retention();
+  }
+
+  static boolean isFullSize() {
+    return Boolean.getBoolean(FULL_SIZE);
   }
 
   private static List<Address> addresses(Role role, int count) {

@@ -54,7 +54,7 @@ final class Proxy {
                 ENDPOINT.user(),
                 ENDPOINT.password(),
                 "cluster",
-                100,
+                Cluster.isFullSize() ? 1_000 : 100,
                 null));
     acceptor = acceptorOf(field(node, "listener"));
   }
