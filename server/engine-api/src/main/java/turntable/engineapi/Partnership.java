@@ -1,5 +1,6 @@
 package turntable.engineapi;
 
+import java.util.function.BiPredicate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -80,13 +81,26 @@ public final class Partnership {
     private static final Codec<Influence> CODEC = Codec.tagged(Influence.class);
 
     public boolean isSameAs(Influence other) {
-      return left.size() == other.left.size()
-          && IntStream.range(0, left.size()).allMatch(i -> left.get(i).isSameAs(other.left.get(i)))
-          && Arrays.equals(encodeRest(), other.encodeRest());
+      return areSame(left, other.left, Left::isSameAs)
+          && areSame(asked, other.asked, (one, two) -> one.isSameAs(two) && one.keyId == two.keyId)
+          && ((hasNoRest() && other.hasNoRest()) || Arrays.equals(encodeRest(), other.encodeRest()));
+    }
+
+    private static <T> boolean areSame(List<T> some, List<T> others, BiPredicate<T, T> same) {
+      boolean alike = some.size() == others.size();
+      for (int i = 0; alike && i < some.size(); i++) {
+        alike = same.test(some.get(i), others.get(i));
+      }
+      return alike;
+    }
+
+    /** Whether it only asks for keys, and says where steps have led. */
+    public boolean hasNoRest() {
+      return stop == null && told.isEmpty() && passed.isEmpty();
     }
 
     private byte[] encodeRest() {
-      return CODEC.toBytes(new Influence(stop, asked, told, passed, List.of()));
+      return CODEC.toBytes(new Influence(stop, List.of(), told, passed, List.of()));
     }
   }
 

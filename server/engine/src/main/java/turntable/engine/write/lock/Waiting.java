@@ -15,7 +15,11 @@ public interface Waiting {
   /** For work that no client waits for, and that must not wait itself. */
   Waiting NEVER =
       (event, _) -> {
-        event.completeExceptionally(AgainException.overtaken());
+        AgainException refusal = AgainException.overtaken();
+        // A wait would wrap it, with a stack trace that costs more than the rest of the attempt.
+        if (event.completeExceptionally(refusal)) {
+          throw refusal;
+        }
         Transport.await(event);
       };
 

@@ -35,6 +35,7 @@ final class Arrival {
   private final Request request;
   private final Request.RunPiece work;
   private final boolean atPartner;
+  private final @Nullable Request forPartner;
   private final Map<Long, TableWriter> writers = new HashMap<>(8);
   private final List<@Nullable Execution> steps = new ArrayList<>();
   private final List<@Nullable List<@Nullable Object>> starts = new ArrayList<>();
@@ -51,6 +52,9 @@ final class Arrival {
 
   /** Whether its partner must run it before it waits again. */
   boolean mustBeHeard;
+
+  /** The last that ran to its end, which may still hold when its batch runs again. */
+  @Nullable PieceRun lastRun;
 
   private final @Nullable StepMemo[] memos;
   private int waits;
@@ -88,6 +92,7 @@ final class Arrival {
         writers.put(table.id(), writerOf.apply(table));
       }
     }
+    this.forPartner = atPartner || piece().partner() == null ? null : withoutOwnCalls();
   }
 
   Job job() {
@@ -221,8 +226,12 @@ final class Arrival {
     return starts.get(index);
   }
 
-  /** The partner has no use for the calls of the leader's steps, which are most of the bytes. */
   Request requestForPartner() {
+    return requireNonNull(forPartner);
+  }
+
+  /** The partner has no use for the calls of the leader's steps, which are most of the bytes. */
+  private Request withoutOwnCalls() {
     Piece whole = piece();
     List<Piece.Step> theirs =
         whole.steps().stream()

@@ -25,7 +25,7 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
 
   PieceRun next(Arrival piece, Partnership.Account theirs) {
     serials.mark();
-    PieceRun run = runOnce(piece, theirs);
+    PieceRun run = keptOrNew(piece, theirs);
     if (run.metTakenKey() && serials.hasGuessedSinceMark()) {
       // Another node may have drawn the value. The run must still show how many the piece needs.
       Reply.Failed near = run.failure();
@@ -40,6 +40,7 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
         run = runOnce(piece, theirs);
       }
     }
+    piece.lastRun = run.hasAnswers() ? run : null;
     if (run.hasAnswers()) {
       run.tables().forEach(PieceTable::publish);
       run.noteMarks(serials.marksOf(piece.piece()));
@@ -48,6 +49,18 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     }
     EagerThreads.giveWayIfDue();
     return run;
+  }
+
+  private PieceRun keptOrNew(Arrival piece, Partnership.Account theirs) {
+    PieceRun last = piece.lastRun;
+    if (last != null) {
+      piece.job().startSlice();
+      if (piece.job().memory().computing(() -> last.stillHolds(loan, serials, theirs))) {
+        return last;
+      }
+      serials.backToMark();
+    }
+    return runOnce(piece, theirs);
   }
 
   private PieceRun runOnce(Arrival piece, Partnership.Account theirs) {

@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -23,6 +24,9 @@ import turntable.sql.type.Environment;
  * goes on.
  */
 final class CallState {
+  private static final byte[] NO_VALUES = Values.encode(List.of());
+  private static final byte[] ONE_FOUND = Values.encode(List.of(true, 1L));
+
   private List<@Nullable Object> variables = List.of();
 
   /** The variables that a step has set whose result has not been heard yet. */
@@ -132,6 +136,14 @@ final class CallState {
   /** Whether a guess would do no harm. That of a stage leaves many variables unknown. */
   boolean isAsGuessed(Flow flow) {
     return flow.stage() == null && leap == likelyLeap(flow);
+  }
+
+  /** Whether {@link #guess} has done all that {@link #leave(Partnership.Left)} would. */
+  static boolean wasGuessedRight(Flow flow, Partnership.Left left) {
+    return flow.stage() == null
+        && flow.into().isEmpty()
+        && left.leap() == likelyLeap(flow)
+        && Arrays.equals(left.values(), counts(flow) ? ONE_FOUND : NO_VALUES);
   }
 
   /** For the other writer, once the step has been left. */

@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import turntable.engineapi.Flow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,11 +23,16 @@ import turntable.table.Row;
 final class Counterpart {
   static final Account UNHEARD = Account.of(Influence.NONE);
 
-  private final Account theirs;
+  private record Guess(int step, Flow flow) {}
+
+  private Account theirs;
   private final List<Partnership.Key> asked = new ArrayList<>(0);
   private final List<Told> told = new ArrayList<>(0);
   private final List<Passed> passed = new ArrayList<>(0);
   private final List<Left> left = new ArrayList<>(0);
+
+  /** The other's steps whose results the run has guessed. */
+  private final List<Guess> guesses = new ArrayList<>(0);
 
   Counterpart(Account theirs) {
     this.theirs = theirs;
@@ -34,6 +40,40 @@ final class Counterpart {
 
   Account account() {
     return theirs;
+  }
+
+  /** For a run that has ended. Returns whether the other's influence is another now. */
+  boolean hear(Account now) {
+    Influence before = theirs.influence();
+    theirs = now;
+    return !before.isSameAs(now.influence());
+  }
+
+  boolean isUnheard() {
+    return theirs.influence().isSameAs(Influence.NONE);
+  }
+
+  void noteGuess(int step, Flow flow) {
+    guesses.add(new Guess(step, flow));
+  }
+
+  /** Whether it tells nothing but what was guessed, and wants only parents, after this position. */
+  boolean isAsGuessed(int position) {
+    if (!theirs.influence().hasNoRest()) {
+      return false;
+    }
+    for (Partnership.Key key : theirs.influence().asked()) {
+      if (key.position() % 2 == 0 || key.position() < position) {
+        return false;
+      }
+    }
+    for (Guess guess : guesses) {
+      Left result = leftBy(guess.step());
+      if (result == null || !CallState.wasGuessedRight(guess.flow(), result)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Nullable Stop stopAt(int position) {

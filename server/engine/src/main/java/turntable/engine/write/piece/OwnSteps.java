@@ -157,7 +157,7 @@ final class OwnSteps {
   /** Those that earlier steps give. */
   private Map<Integer, ?> parametersOf(Piece.Step step) {
     Flow flow = step.flow();
-    if (step.lastValues().isEmpty() && flow == null) {
+    if (step.lastValues().isEmpty() && (flow == null || flow.inputs().isEmpty())) {
       return passed.parameters();
     }
     if (arrival.piece().partner() != null

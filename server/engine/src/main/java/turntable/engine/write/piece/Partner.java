@@ -97,10 +97,9 @@ final class Partner {
   boolean takeTurn(List<PieceRun> runs, boolean draws, Loan loan) {
     List<Partnership.Entry> entries = new ArrayList<>(runs.size());
     for (PieceRun run : runs) {
-      Request request = run.arrival().requestForPartner();
-      entries.add(
-          new Partnership.Entry(
-              request.id(), told.containsKey(run.arrival()) ? null : request, run.influence()));
+      Arrival piece = run.arrival();
+      Request request = told.containsKey(piece) ? null : piece.requestForPartner();
+      entries.add(new Partnership.Entry(piece.request().id(), request, run.influence()));
     }
     Partnership.Accounts answer =
         call(

@@ -48,6 +48,8 @@ final class PieceRun implements Speculation {
   /** A statement by key takes a handful of steps. Longer work would hold up the whole lane. */
   private static final int MAX_WORK_PER_STEP = 256;
 
+  private record Draw(SequenceRef sequence, int step, int count, SequenceRef.Drawn values) {}
+
   private final Services services;
   private final Arrival arrival;
   private final List<Piece.Step> steps;
@@ -62,8 +64,14 @@ final class PieceRun implements Speculation {
   /** That of the step that is being computed. */
   private StepMemo memo = new StepMemo(Map.of(), List.of());
 
-  /** Whether it has guessed the result of a step, and so must run again. */
+  /** Whether it has guessed the result of one of the partner's steps. */
+  private boolean unconfirmed;
+
+  /** Whether it has left out a step for lack of an input, and so must run again. */
   private boolean provisional;
+
+  private boolean readClock;
+  private final List<Draw> draws = new ArrayList<>(0);
 
   /** Those of the step that is running. */
   private List<Reply.LastValue> drawn = List.of();
@@ -116,7 +124,7 @@ final class PieceRun implements Speculation {
   }
 
   boolean isInDoubt() {
-    return provisional || theirs().inDoubt() || tables().stream().anyMatch(PieceTable::isInDoubt);
+    return provisional || unconfirmed || theirs().inDoubt() || tables().stream().anyMatch(PieceTable::isInDoubt);
   }
 
   /** Tells the stamps of its rows. */
@@ -254,6 +262,52 @@ final class PieceRun implements Speculation {
         stop == null ? null : stop.orphan());
   }
 
+  /**
+   * Tries to stand for a new run in the same batch, which spares the steps of most pieces when a
+   * batch runs again. If it returns false, it is spoilt and may have taken serial values.
+   */
+  boolean stillHolds(Loan loan, Serials now, Account theirs) {
+    if (!now.equals(serials) || stop() != null || arrival.piece().undone() || metGuess || readClock) {
+      return false;
+    }
+    try {
+      arrival.job().throwIfCancelled();
+      boolean unheard = other.isUnheard();
+      boolean hasNews = other.hear(theirs);
+      if (hasNews && (!unheard || provisional || !other.isAsGuessed(2 * own.last()))) {
+        return false;
+      }
+      unconfirmed &= !hasNews;
+      return tables.holdUnder(loan) && drawsTheSame() && (!hasNews || findsParentsForOther());
+    } catch (RuntimeException _) {
+      // The new run meets the cause at its own place.
+      return false;
+    }
+  }
+
+  private boolean drawsTheSame() {
+    for (Draw draw : draws) {
+      if (!serials
+          .take(draw.sequence(), draw.count(), () -> arrival.claimantAt(draw.step()))
+          .equals(draw.values())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** They are wanted after its own last step, so the rows are as they were then. */
+  private boolean findsParentsForOther() {
+    int done = -1;
+    for (Partnership.Key key : theirs().influence().asked()) {
+      if (key.position() != done && children.findParents(key.position(), false) != null) {
+        return false;
+      }
+      done = key.position();
+    }
+    return true;
+  }
+
   private void run() {
     try {
       arrival.job().throwIfCancelled();
@@ -371,7 +425,8 @@ final class PieceRun implements Speculation {
       call.leave(left);
     } else if (flow != null && other.stopAt(position) == null) {
       // The leader is silent where the partner's guess does no harm.
-      provisional |= !arrival.isAtPartner();
+      unconfirmed |= !arrival.isAtPartner();
+      other.noteGuess(index, flow);
       call.guess(flow);
     }
   }
@@ -387,12 +442,14 @@ final class PieceRun implements Speculation {
     memo = new StepMemo(parameters, call.ofStage(steps.get(index)));
     StepMemo last = arrival.memo(index);
     if (last != null) {
-      Runnable takeBack = serials.checkpoint();
+      Runnable takeBack = last.draws() ? serials.checkpoint() : () -> {};
+      int earlierDraws = draws.size();
       StepResult result = last.resultFor(memo, this);
       if (result != null) {
         return result;
       }
       takeBack.run();
+      draws.subList(earlierDraws, draws.size()).clear();
       drawn = List.of();
       other.forgetAsked(position);
     }
@@ -463,17 +520,20 @@ final class PieceRun implements Speculation {
 
   @Override
   public void noteClock() {
+    readClock = true;
     memo.noteClock();
   }
 
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
+    memo.noteDraw();
     return memo.look(this, run -> run.take(sequence, count));
   }
 
   private SequenceRef.Drawn take(SequenceRef sequence, int count) {
     SequenceRef.Drawn values =
         serials.take(sequence, count, () -> arrival.claimantAt(position / 2));
+    draws.add(new Draw(sequence, position / 2, count, values));
     drawn = new ArrayList<>(drawn);
     drawn.removeIf(last -> last.sequenceId() == sequence.id());
     drawn.add(new Reply.LastValue(sequence.id(), values.last(), 0));

@@ -29,7 +29,11 @@ import turntable.table.Row;
 
 /** What one run of a piece has seen of one table, and done to it. */
 final class PieceTable {
+  /** What its batch had at a key. */
+  private record Look(RowKey key, @Nullable Row row) {}
+
   private final BorrowedTable table;
+  private final List<Look> looks = new ArrayList<>();
   private final Request.Target target;
   private final Expectations seen = new Expectations();
   private final Map<RowKey, @Nullable Row> written = new HashMap<>();
@@ -61,6 +65,10 @@ final class PieceTable {
     this.target = target;
   }
 
+  long id() {
+    return writer().tableId();
+  }
+
   Request.Target target() {
     return target;
   }
@@ -82,7 +90,7 @@ final class PieceTable {
     }
     // A holder of EXCLUSIVE changes rows without locking them.
     inDoubt |= !table.tryLock(null, LockMode.ROW_SHARE) || !table.tryLock(key, LockMode.GLANCE);
-    Row row = table.at(key);
+    Row row = look(key);
     if (isolated) {
       glanced.add(key);
     }
@@ -108,7 +116,26 @@ final class PieceTable {
 
   /** As {@link #find}, but only its key columns can be relied on, and only once it is locked. */
   @Nullable Row findParent(RowKey key) {
-    return written.containsKey(key) ? written.get(key) : table.at(key);
+    return written.containsKey(key) ? written.get(key) : look(key);
+  }
+
+  private @Nullable Row look(RowKey key) {
+    Row row = table.at(key);
+    looks.add(new Look(key, row));
+    return row;
+  }
+
+  /** Whether another run in the same batch would surely find the same rows. */
+  boolean findsTheSame() {
+    if (inDoubt || scanned) {
+      return false;
+    }
+    for (Look look : looks) {
+      if (!StepMemo.isSame(look.row(), table.at(look.key()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

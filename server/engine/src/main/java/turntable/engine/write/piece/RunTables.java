@@ -27,7 +27,7 @@ final class RunTables {
 
   private final Arrival arrival;
   private final Loan loan;
-  private final SortedMap<Long, PieceTable> byId = new TreeMap<>();
+  private final List<PieceTable> used = new ArrayList<>(4);
   private final List<Wanted> wanted = new ArrayList<>();
 
   RunTables(Arrival arrival, Loan loan) {
@@ -37,7 +37,7 @@ final class RunTables {
 
   /** By rising id. */
   Collection<PieceTable> all() {
-    return byId.values();
+    return used;
   }
 
   List<Wanted> wanted() {
@@ -45,22 +45,51 @@ final class RunTables {
   }
 
   PieceTable get(long id) {
-    return byId.computeIfAbsent(
-        id,
-        _ ->
-            new PieceTable(
-                loan.table(arrival.writer(id)),
-                arrival.piece().table(id).target(),
-                arrival.piece().isolated()));
+    int place = 0;
+    while (place < used.size() && used.get(place).id() < id) {
+      place++;
+    }
+    if (place == used.size() || used.get(place).id() != id) {
+      used.add(
+          place,
+          new PieceTable(
+              loan.table(arrival.writer(id)),
+              arrival.piece().table(id).target(),
+              arrival.piece().isolated()));
+    }
+    return used.get(place);
   }
 
   void lock(int position, PieceTable table, @Nullable RowKey key, LockMode mode) {
     Need.Here need = new Need.Here(table.writer(), key, mode);
     wanted.add(new Wanted(position, need));
-    if ((!loan.barred().isEmpty() && loan.barred().contains(need)) || !table.tryLock(key, mode)) {
+    if (!gets(table, need)) {
       loan.barred().add(need);
       throw new BlockedException();
     }
+  }
+
+  private boolean gets(PieceTable table, Need.Here need) {
+    return (loan.barred().isEmpty() || !loan.barred().contains(need))
+        && table.tryLock(need.key(), need.mode());
+  }
+
+  /** Whether another run under this loan would get the same locks, and find the same rows. */
+  boolean holdUnder(Loan now) {
+    if (!now.equals(loan)) {
+      return false;
+    }
+    for (PieceTable table : used) {
+      if (!table.findsTheSame()) {
+        return false;
+      }
+    }
+    for (Wanted each : wanted) {
+      if (!gets(get(each.need().tableId()), each.need())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void lock(int position, Piece.KeyLock lock) {

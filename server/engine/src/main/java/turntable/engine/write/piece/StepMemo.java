@@ -22,6 +22,7 @@ final class StepMemo {
   private final List<@Nullable Object> variables;
   private final List<Look> looks = new ArrayList<>(4);
   private @Nullable StepResult result;
+  private boolean draws;
 
   /** It keeps both, so neither may change. */
   StepMemo(Map<Integer, ?> given, List<@Nullable Object> variables) {
@@ -38,6 +39,14 @@ final class StepMemo {
   /** For an input that is never the same again. */
   void noteClock() {
     looks.add(new Look(_ -> false, true));
+  }
+
+  void noteDraw() {
+    draws = true;
+  }
+
+  boolean draws() {
+    return draws;
   }
 
   void keep(StepResult computed) {
@@ -86,7 +95,7 @@ final class StepMemo {
         Values.encode(Collections.singletonList(other)));
   }
 
-  private static boolean isSame(@Nullable Object one, @Nullable Object other) {
+  static boolean isSame(@Nullable Object one, @Nullable Object other) {
     return (one instanceof Row row && other instanceof Row now)
         ? (row.id() == now.id() && row.stamp() == now.stamp())
         : Objects.deepEquals(one, other);
