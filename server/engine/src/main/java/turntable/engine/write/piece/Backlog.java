@@ -56,7 +56,7 @@ final class Backlog {
       List<SharedWait> joined,
       List<Long> lenders,
       Set<Need> barred) {
-    /** Only once, if any is granted. */
+    /** Only once. */
     Loan loan(PieceContext context) {
       Loan loan = granted.isEmpty() ? new Loan(context, partner) : granted.getFirst();
       loan.borrowFrom(lenders);

@@ -23,6 +23,12 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     loan.tables().forEach(BorrowedTable::forgetWrites);
   }
 
+  /** Throws away the rows of all runs but these, which were the first. */
+  void goBackTo(List<PieceRun> standing) {
+    loan.tables().forEach(BorrowedTable::forgetWrites);
+    standing.forEach(run -> run.tables().forEach(PieceTable::publish));
+  }
+
   PieceRun next(Arrival piece, Partnership.Account theirs) {
     serials.mark();
     PieceRun run = keptOrNew(piece, theirs);

@@ -136,20 +136,16 @@ final class Lane {
       EagerThreads.beLate();
     }
     Address partner = lot.partner();
-    if (partner == null
-        && lot.granted().isEmpty()
-        && !waitsForStorage
-        && lot.pieces().size() > SlicedBatch.SLICE) {
-      Loan loan = lot.loan(context);
+    Loan loan = lot.loan(context);
+    if (partner == null && !waitsForStorage && lot.pieces().size() > SlicedBatch.SLICE) {
       SlicedBatch sliced = new SlicedBatch(context, loan);
-      sliced.play(lot.pieces(), this::setAside);
+      boolean spent = sliced.play(lot.pieces(), this::setAside);
       waitsForStorage = sliced.waitedForStorage();
       if (lot.pieces().isEmpty()) {
         return;
       }
-      lot.barred().addAll(loan.barred());
+      loan = spent ? loan.successor() : loan;
     }
-    Loan loan = lot.loan(context);
     if (partner != null) {
       loan.partner().follow(lines.apply(partner));
     }

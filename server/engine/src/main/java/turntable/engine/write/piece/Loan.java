@@ -72,6 +72,14 @@ final class Loan {
     return loan;
   }
 
+  /** For the pieces that are left when a batch of one writer has given its locks back. */
+  Loan successor() {
+    Loan next = new Loan(context, null);
+    next.borrowFrom(lenders);
+    next.barred.addAll(barred);
+    return next;
+  }
+
   /** Call it before either writer draws for the batch. */
   void noteDraw() {
     reach = Reach.NEW_KEYS;

@@ -253,6 +253,27 @@ final class Serials {
     supplies.values().forEach(supply -> takeIn(supply, draw(supply, 0, List.of())));
   }
 
+  /**
+   * Returns whether another has drawn here since the guesses began. They are then all taken back,
+   * and the next go on from where the sequences stand now.
+   */
+  boolean guessAnew() {
+    boolean moved = false;
+    for (Supply supply : supplies.values()) {
+      SequenceReply.Done now = supply.undrawn() > 0 ? leases.guess(supply.sequence.id()) : null;
+      if (now != null && !now.state().equals(supply.state)) {
+        supply.state = now.state();
+        moved = true;
+      }
+    }
+    if (moved) {
+      guessesFar = false;
+      knownWrong = false;
+      supplies.values().forEach(supply -> supply.used = Math.min(supply.used, supply.drawnCount));
+    }
+    return moved;
+  }
+
   /** Draws the guessed values if they are right and take no trip. Otherwise it draws none. */
   boolean drawIfInHand() {
     if (knownWrong || guessesFar || !isAdmitted()) {
