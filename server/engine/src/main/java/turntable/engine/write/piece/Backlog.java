@@ -102,6 +102,16 @@ final class Backlog {
     queue.add(piece);
   }
 
+  /** For one that is likely to need the locks that a wait has just got. */
+  void putBackForGrant(Arrival piece) {
+    queue.add(piece);
+    grantedPieces++;
+  }
+
+  boolean hasGrant() {
+    return !granted.isEmpty();
+  }
+
   void add(SharedWait wait) {
     if (waits.isEmpty()) {
       movedAt = System.nanoTime();
@@ -113,8 +123,7 @@ final class Backlog {
   /** For a piece that has met the last lock of this path. False if it needs a wait of its own. */
   boolean findsPlace(Arrival piece, List<Need> path) {
     if (isGranted(path.getLast())) {
-      queue.add(piece);
-      grantedPieces++;
+      putBackForGrant(piece);
       return true;
     }
     SharedWait wait = byPath.get(path);

@@ -109,6 +109,9 @@ final class BorrowedTable {
     if (reach.get() == Loan.Reach.PRETENDED || (mode.blocked() & ~slot.blocked) == 0) {
       return true;
     }
+    if (reach.get() == Loan.Reach.TRIED) {
+      return key == null || isFree(key, mode);
+    }
     if (reach.get() == Loan.Reach.NEW_KEYS
         && mode != LockMode.GLANCE
         && (slot.refused || mayHaveHadHolder(slot, mode))) {

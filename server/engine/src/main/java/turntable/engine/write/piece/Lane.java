@@ -137,6 +137,12 @@ final class Lane {
     }
     Address partner = lot.partner();
     Loan loan = lot.loan(context);
+    if (partner != null) {
+      loan.partner().follow(lines.apply(partner));
+    }
+    if (lot.pieces().size() > SlicedBatch.SLICE) {
+      screen(lot.pieces(), loan);
+    }
     if (partner == null && !waitsForStorage && lot.pieces().size() > SlicedBatch.SLICE) {
       SlicedBatch sliced = new SlicedBatch(context, loan);
       boolean spent = sliced.play(lot.pieces(), this::setAside);
@@ -146,12 +152,21 @@ final class Lane {
       }
       loan = spent ? loan.successor() : loan;
     }
-    if (partner != null) {
-      loan.partner().follow(lines.apply(partner));
-    }
     WholeBatch whole = new WholeBatch(context, loan, lot.pieces());
     whole.play(lot.crowded()).forEach(this::setAside);
     waitsForStorage = whole.waitedForStorage();
+  }
+
+  private void screen(List<Arrival> pieces, Loan loan) {
+    List<Arrival> deferred =
+        new Screening(context, loan, this::setAside).sort(pieces, this::hasGrant);
+    synchronized (this) {
+      deferred.forEach(backlog::putBackForGrant);
+    }
+  }
+
+  private synchronized boolean hasGrant() {
+    return backlog.hasGrant();
   }
 
   private synchronized void setAside(PieceRun blocked) {

@@ -29,7 +29,9 @@ final class Loan {
     /** Values have been drawn. A stored row's last holder may have drawn later ones. */
     NEW_KEYS,
     /** It seems to get every lock, and takes none. */
-    PRETENDED
+    PRETENDED,
+    /** It seems to get those on keys that are free, and takes none. */
+    TRIED
   }
 
   private static final int STEP = 1;
@@ -46,7 +48,7 @@ final class Loan {
   private final Set<Need> awaited = new HashSet<>(0);
 
   /** Those that an earlier piece waits for. A later one must not get them if they come free. */
-  private final Set<Need> barred = new HashSet<>(0);
+  private final Set<Need> barred;
 
   private final List<Runnable> lendersEnds = new ArrayList<>(0);
   private List<Long> lenders = List.of();
@@ -60,9 +62,24 @@ final class Loan {
   /** A batch has the same id on both its writers, so that a deadlock through it can be found. */
   Loan(PieceContext context, long id, @Nullable Address partner) {
     this.context = context;
+    this.barred = new HashSet<>(0);
     this.partner = new Partner(context.services().transport(), partner, id);
     context.borrowers().add(id);
     this.owner = context.transactions().of(id, context.self());
+  }
+
+  private Loan(Loan real) {
+    this.context = real.context;
+    this.partner = real.partner;
+    this.owner = real.owner;
+    this.lenders = real.lenders;
+    this.barred = real.barred;
+    this.reach = Reach.TRIED;
+  }
+
+  /** For runs that only show which lock they would meet. It has this one's, and ends with it. */
+  Loan forTrials() {
+    return new Loan(this);
   }
 
   /** For a run that is thrown away. */

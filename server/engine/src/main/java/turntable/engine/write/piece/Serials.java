@@ -260,7 +260,7 @@ final class Serials {
   boolean guessAnew() {
     boolean moved = false;
     for (Supply supply : supplies.values()) {
-      SequenceReply.Done now = supply.undrawn() > 0 ? leases.guess(supply.sequence.id()) : null;
+      SequenceReply.Done now = supply.state != null ? leases.guess(supply.sequence.id()) : null;
       if (now != null && !now.state().equals(supply.state)) {
         supply.state = now.state();
         moved = true;
