@@ -1,5 +1,8 @@
 package turntable.engine.sequence;
 
+import turntable.net.Deadline;
+import turntable.sql.memory.Futures;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,7 +22,14 @@ final class KnownSequence {
   /** And after so long unasked, so that a later crash or backup skips nothing. */
   private static final Duration IDLE = Duration.ofSeconds(10);
 
+  /** Longer than a full batch takes from its first guess to its draw. */
+  private static final Duration PRECEDENCE = Duration.ofMillis(100);
+
+  /** A batch's wish to draw before any statement does. */
+  private record Precedence(CompletableFuture<?> drawn, Deadline until) {}
+
   private final SequenceLease.Holder self;
+  private volatile @Nullable Precedence precedence;
 
   /** The last that it took up. It stays when it has ended, so that none is taken up twice. */
   private @Nullable HeldLease lease;
@@ -88,6 +98,18 @@ final class KnownSequence {
 
   synchronized SequenceReply.@Nullable Done guess() {
     return lease != null && !lease.isStopped() ? lease.standing() : lastSeen;
+  }
+
+  void putFirst(CompletableFuture<?> drawn) {
+    precedence = new Precedence(drawn, Deadline.after(PRECEDENCE));
+  }
+
+  /** It waits for one batch only, so that batches in a row starve no statement. */
+  void awaitPrecedence() {
+    Precedence first = precedence;
+    if (first != null && !first.drawn().isDone() && !first.until().passed()) {
+      Futures.awaitFor(first.drawn(), first.until().remainingNanos());
+    }
   }
 
   /** Call {@link #noteAnswered} afterwards. */

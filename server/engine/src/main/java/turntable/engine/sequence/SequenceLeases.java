@@ -73,6 +73,17 @@ public final class SequenceLeases {
     return sequence == null ? null : sequence.guess();
   }
 
+  /**
+   * Statements wait briefly until a long batch has {@code drawn}, as a value of theirs would make it
+   * run again. Only speed depends on this.
+   */
+  public void putFirst(long sequenceId, CompletableFuture<?> drawn) {
+    KnownSequence sequence = known.get(sequenceId);
+    if (sequence != null) {
+      sequence.putFirst(drawn);
+    }
+  }
+
   public void forgetGuess(long sequenceId) {
     KnownSequence sequence = known.get(sequenceId);
     if (sequence != null) {
@@ -135,6 +146,9 @@ public final class SequenceLeases {
       return Taken.forGood(calls.use(request, premises, deadline));
     }
     KnownSequence sequence = use(request.id(), claimant);
+    if (!tentative) {
+      sequence.awaitPrecedence();
+    }
     for (long confirmed = Long.MAX_VALUE; ; ) {
       HeldLease lease = sequence.lease();
       Taken taken =

@@ -96,6 +96,7 @@ final class GuestBatch {
       runs.clear();
       sealed.clear();
       batch.startOver();
+      batch.serials().claimPrecedence(turn.pieces().size());
       for (Partnership.Entry entry : turn.pieces()) {
         runs.put(entry.id(), batch.next(arrivalOf(entry), Account.of(entry.leaders())));
       }

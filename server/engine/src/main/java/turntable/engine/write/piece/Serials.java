@@ -89,8 +89,18 @@ final class Serials {
   private boolean knownWrong;
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
 
+  /** Until it is done, statements leave the sequences to this batch. */
+  private CompletableFuture<Void> precedence = CompletableFuture.completedFuture(null);
+
   Serials(PieceContext context) {
     this.leases = context.leases();
+  }
+
+  /** For a batch that draws only after all its runs, if these are many. */
+  void claimPrecedence(int pieces) {
+    if (pieces > SlicedBatch.SLICE && supplies.isEmpty() && precedence.isDone()) {
+      precedence = new CompletableFuture<>();
+    }
   }
 
   SequenceRef.Drawn take(SequenceRef sequence, int count, Supplier<Claimant> claimant) {
@@ -106,6 +116,9 @@ final class Serials {
 
   private Supply open(SequenceRef sequence, Claimant claimant) {
     Supply supply = new Supply(sequence, claimant);
+    if (!precedence.isDone()) {
+      leases.putFirst(sequence.id(), precedence);
+    }
     SequenceReply.Done guess = leases.guess(sequence.id());
     if (guess == null) {
       takeIn(supply, draw(supply, 0, List.of()));
@@ -214,6 +227,7 @@ final class Serials {
 
   /** Once no further run will be kept, gives back the values after the last that was. */
   void end() {
+    precedence.complete(null);
     var _ = underWay.whenComplete((_, _) -> giveBackUnkept());
   }
 
@@ -313,6 +327,7 @@ final class Serials {
       }
     }
     underWay = CompletableFuture.allOf(right.toArray(CompletableFuture[]::new));
+    precedence.complete(null);
     return () -> {
       Transport.await(underWay);
       return mayBeRight && right.stream().allMatch(CompletableFuture::join);

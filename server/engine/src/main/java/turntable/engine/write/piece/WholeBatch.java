@@ -59,6 +59,9 @@ final class WholeBatch {
       if (partner.exists() && !crowded && !pieces.isEmpty()) {
         askPartnerFirst();
       }
+      if (partner.exists()) {
+        batch.serials().claimPrecedence(pieces.size());
+      }
       runTimed(batch);
       if (partner.exists() && crowded) {
         keepBlockedFromPartner();
