@@ -30,6 +30,11 @@ import turntable.net.Transport;
  * nothing.
  */
 final class Partner {
+  private record SentTurn(
+      List<Arrival> pieces,
+      List<Partnership.Entry> entries,
+      CompletableFuture<Partnership.Accounts> answer) {}
+
   private final Transport transport;
   private final @Nullable Address address;
   private final long batch;
@@ -42,6 +47,7 @@ final class Partner {
 
   private Line line = new Line(0, null);
   private boolean inTheWay;
+  private @Nullable SentTurn underWay;
 
   Partner(Transport transport, @Nullable Address address, long batch) {
     this.transport = transport;
@@ -95,28 +101,58 @@ final class Partner {
 
   /** Returns whether the partner has run the batch again. */
   boolean takeTurn(List<PieceRun> runs, boolean draws, Loan loan) {
+    finishTurn();
+    return hear(send(runs, draws, loan));
+  }
+
+  /**
+   * Lets the partner work on the runs so far while the leader makes the rest, unless it is still at
+   * its last turn. Call {@link #finishTurn} before anything else is asked about it.
+   */
+  void startTurnIfIdle(List<PieceRun> runs, Loan loan) {
+    if (underWay == null || underWay.answer().isDone()) {
+      finishTurn();
+      underWay = send(runs, false, loan);
+    }
+  }
+
+  void finishTurn() {
+    SentTurn turn = underWay;
+    underWay = null;
+    if (turn != null) {
+      var _ = hear(turn);
+    }
+  }
+
+  private SentTurn send(List<PieceRun> runs, boolean draws, Loan loan) {
     List<Partnership.Entry> entries = new ArrayList<>(runs.size());
     for (PieceRun run : runs) {
       Arrival piece = run.arrival();
       Request request = told.containsKey(piece) ? null : piece.requestForPartner();
       entries.add(new Partnership.Entry(piece.request().id(), request, run.influence()));
     }
-    Partnership.Accounts answer =
-        call(
-            Partnership.RUN,
-            new Partnership.Turn(
-                batch, entries, draws, loan.hasDrawn(), loan.lenders(), line.id(), line.lastSent()),
-            TimeLimits.SILENCE);
+    Partnership.Turn turn =
+        new Partnership.Turn(
+            batch, entries, draws, loan.hasDrawn(), loan.lenders(), line.id(), line.lastSent());
+    return new SentTurn(
+        runs.stream().map(PieceRun::arrival).toList(),
+        entries,
+        start(Partnership.RUN, turn, TimeLimits.SILENCE));
+  }
+
+  private boolean hear(SentTurn turn) {
+    Partnership.Accounts answer = answerTo(turn.answer());
     inTheWay = answer.inTheWay();
     if (answer.refusal() != null) {
       line.noteBroken();
       throw new AgainException(answer.refusal());
     }
     told.clear();
-    for (int i = 0; i < runs.size(); i++) {
-      runs.get(i).arrival().unheard = false;
-      told.put(runs.get(i).arrival(), entries.get(i).leaders());
-      accounts.put(runs.get(i).arrival(), answer.list().get(i));
+    for (int i = 0; i < turn.pieces().size(); i++) {
+      Arrival piece = turn.pieces().get(i);
+      piece.unheard = false;
+      told.put(piece, turn.entries().get(i).leaders());
+      accounts.put(piece, answer.list().get(i));
     }
     return answer.ranAgain();
   }
@@ -133,22 +169,25 @@ final class Partner {
     Partnership.Lock lock =
         new Partnership.Lock(0, need.tableId(), need.key().array(), need.mode());
     Reply.Why why =
-        call(
+        answerTo(start(
                 Partnership.AWAIT,
                 new Partnership.Await(batch, waiter, lock, holdsOthers, seniorityNanos),
-                Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE))
+                Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE)))
             .refusal();
     if (why != null) {
       throw new AgainException(why);
     }
   }
 
-  /** If it fails, the pieces go statement by statement, where their proxies find a stand-in. */
-  private <Q, R> R call(Method<Q, R> method, Q message, Duration patience) {
+  private <Q, R> CompletableFuture<R> start(Method<Q, R> method, Q message, Duration patience) {
     open.set(true);
+    return transport.call(requireNonNull(address), method, message, Deadline.after(patience));
+  }
+
+  /** If it fails, the pieces go statement by statement, where their proxies find a stand-in. */
+  private <R> R answerTo(CompletableFuture<R> call) {
     try {
-      return Transport.await(
-          transport.call(requireNonNull(address), method, message, Deadline.after(patience)));
+      return Transport.await(call);
     } catch (RpcException _) {
       dismiss();
       throw new AgainException(Reply.Why.WOULD_WAIT);

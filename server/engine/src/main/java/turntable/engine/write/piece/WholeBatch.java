@@ -26,6 +26,9 @@ final class WholeBatch {
   /** Many times the work of a piece whose rows are in memory. */
   static final long STORAGE_NANOS = 1_000_000;
 
+  /** Enough work for the partner to be worth a message that repeats the earlier pieces. */
+  private static final int EARLY_LOT = 16;
+
   private final PieceContext context;
   private final Services services;
   private final BatchRuns batch;
@@ -39,6 +42,9 @@ final class WholeBatch {
   private final List<PieceRun> keptFromPartner = new ArrayList<>(0);
 
   private long waitedNanos;
+
+  /** Whether the partner starts on the first runs while this writer makes the others. */
+  private boolean tellsEarly;
 
   /** The pieces must have the loan's partner. */
   WholeBatch(PieceContext context, Loan loan, List<Arrival> pieces) {
@@ -62,7 +68,7 @@ final class WholeBatch {
       if (partner.exists()) {
         batch.serials().claimPrecedence(pieces.size());
       }
-      runTimed(batch);
+      runFirst(crowded);
       if (partner.exists() && crowded) {
         keepBlockedFromPartner();
       }
@@ -84,6 +90,17 @@ final class WholeBatch {
       return keptFromPartner;
     } finally {
       commits.giveBack();
+    }
+  }
+
+  private void runFirst(boolean crowded) {
+    tellsEarly = partner.exists() && crowded;
+    try {
+      runTimed(batch);
+    } finally {
+      tellsEarly = false;
+      // The batch's end must not overtake a turn.
+      partner.finishTurn();
     }
   }
 
@@ -128,6 +145,13 @@ final class WholeBatch {
     waitedNanos += System.nanoTime() - work.getAsLong() - start;
   }
 
+  private void tellEarly() {
+    List<PieceRun> known = runs.stream().filter(PieceRun::hasAnswers).toList();
+    if (known.size() > SlicedBatch.SLICE) {
+      partner.startTurnIfIdle(known, batch.loan());
+    }
+  }
+
   private void runAll() {
     runAll(batch);
   }
@@ -138,6 +162,9 @@ final class WholeBatch {
     for (Arrival piece : pieces) {
       if (!piece.reply().isDone()) {
         runs.add(on.next(piece, partner.accountOf(piece)));
+        if (tellsEarly && runs.size() % EARLY_LOT == 0 && runs.size() + EARLY_LOT / 2 < pieces.size()) {
+          tellEarly();
+        }
       }
     }
   }
