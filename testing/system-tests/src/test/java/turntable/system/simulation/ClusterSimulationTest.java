@@ -135,6 +135,15 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void soDoLongBatchesOfThem() throws Exception {
+    long count = Long.getLong("simulation.count", 2);
+    long first = PaymentSeeds.THRONGS + Long.getLong("simulation.first", 0);
+    assertThat(String.join("\n", simulate(PaymentSeeds.class, first, count)))
+        .startsWith("0 of " + count + " seeds failed")
+        .contains("paid=", "batches told in parts");
+  }
+
+  @Test
   void paymentsInOnePieceKeepOneOrderThroughFlipsAndFaults() throws Exception {
     long count = Long.getLong("simulation.count", 15);
     List<String> report = simulate(PaymentSeeds.class, Long.getLong("simulation.first", 0), count);

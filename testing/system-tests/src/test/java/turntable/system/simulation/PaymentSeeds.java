@@ -16,6 +16,9 @@ public final class PaymentSeeds {
   /** From this seed to that one, so many pay that they wait as a crowd. */
   static final long CROWDS = ONLY_PIECES / 2;
 
+  /** From this seed to that one, so many that batches are sliced, screened and told in parts. */
+  static final long THRONGS = CROWDS / 2;
+
   private static final List<String> TABLES = List.of("accounts", "payments", "entries", "fees");
 
   private PaymentSeeds() {}
@@ -27,7 +30,10 @@ public final class PaymentSeeds {
   private static Run.Report run(long seed) {
     Storm storm = new Storm(seed);
     Journal journal = storm.journal;
-    int payers = seed >= CROWDS && seed < ONLY_PIECES ? 14 : storm.world.anyOf(List.of(2, 6));
+    int payers =
+        seed < THRONGS || seed >= ONLY_PIECES
+            ? storm.world.anyOf(List.of(2, 6))
+            : seed >= CROWDS ? 14 : 60;
     FeeLedger ledger = new FeeLedger(storm.world, journal, storm.calm, seed >= ONLY_PIECES);
     storm.add(payers, 30, ledger::pay);
     storm.add(1, 300, ledger::look);
@@ -41,6 +47,11 @@ public final class PaymentSeeds {
                 run.piece().partner() == null ? "pieces for one writer" : "pieces for two");
           } else if (message instanceof Partnership.Await) {
             journal.count("waits at a partner");
+          } else if (message instanceof Partnership.Turn turn
+              && turn.pieces().size() > 1
+              && turn.pieces().getFirst().request() == null
+              && turn.pieces().getLast().request() != null) {
+            journal.count("batches told in parts");
           }
         };
     Run.Report report = storm.run(cluster, ledger::create, ledger::audit);

@@ -94,6 +94,12 @@ final class Partner {
     return exists() && (last == null || !last.isSameAs(run.influence()));
   }
 
+  /** False for a run that is older than the partner's last account of its piece. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isKnownTo(PieceRun run) {
+    return run.theirs() == accountOf(run.arrival());
+  }
+
   /** Whether its last turn had pieces that have dropped out since. */
   boolean hasOthersThan(List<PieceRun> runs) {
     return told.size() > runs.size() && !runs.isEmpty();

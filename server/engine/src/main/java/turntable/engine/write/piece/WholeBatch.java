@@ -187,7 +187,7 @@ final class WholeBatch {
       } else if (changed != null || partner.hasOthersThan(runs)) {
         partner.takeTurn(runs, false, batch.loan());
         turns++;
-      } else if (!sendBackRefused()) {
+      } else if (runs.stream().allMatch(partner::isKnownTo) && !sendBackRefused()) {
         return;
       }
     }
