@@ -64,6 +64,11 @@ public final class PaymentLoad {
 
   private static final String WHOLE = String.join(";", PAYMENT);
 
+  private static final String BREAKS_IN_HISTORY =
+      """
+      SELECT count(*) FROM (SELECT cents_before, lag(cents_after) OVER (PARTITION BY account ORDER BY id) AS left_by_last
+        FROM history) h WHERE cents_before <> left_by_last""";
+
   private final Testbed bed;
   private final Random random;
   private final Deque<Client> idle = new ArrayDeque<>();
@@ -108,7 +113,9 @@ public final class PaymentLoad {
     }
     long fees = owner.run("SELECT cents FROM accounts WHERE id = 0").number() - 5_000;
     long rows = owner.run("SELECT count(*) FROM history").number();
-    return fees == paid && rows == 3 * paid ? "right" : "wrong";
+    long entries = owner.run("SELECT count(*) FROM entries").number();
+    long breaks = owner.run(BREAKS_IN_HISTORY).number();
+    return fees == paid && rows == 3 * paid && entries == rows && breaks == 0 ? "right" : "wrong";
   }
 
   private void place(Client owner, String table, boolean toB) {
