@@ -99,6 +99,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Letting batches over two writers overlap](decisions/guest-links.md)
 - [Crowded lanes](decisions/crowded-lanes.md)
 - [What an untidy payment costs its lane and its proxy](decisions/lane-time.md)
+- [Where the fee row's second goes](decisions/fee-row-budget.md)
 - [Leasing a sequence to its table's writer](decisions/leased-sequences.md)
 - [S3 behind the blob interface](decisions/s3-store.md)
 - [Sequences keep their value in the catalog](decisions/sequences-by-value.md)

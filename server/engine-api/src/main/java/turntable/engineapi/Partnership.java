@@ -1,10 +1,9 @@
 package turntable.engineapi;
 
-import java.util.function.BiPredicate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
@@ -83,7 +82,8 @@ public final class Partnership {
     public boolean isSameAs(Influence other) {
       return areSame(left, other.left, Left::isSameAs)
           && areSame(asked, other.asked, (one, two) -> one.isSameAs(two) && one.keyId == two.keyId)
-          && ((hasNoRest() && other.hasNoRest()) || Arrays.equals(encodeRest(), other.encodeRest()));
+          && ((hasNoRest() && other.hasNoRest())
+              || Arrays.equals(encodeRest(), other.encodeRest()));
     }
 
     private static <T> boolean areSame(List<T> some, List<T> others, BiPredicate<T, T> same) {

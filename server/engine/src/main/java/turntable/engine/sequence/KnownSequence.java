@@ -1,18 +1,18 @@
 package turntable.engine.sequence;
 
-import turntable.net.Deadline;
-import turntable.sql.memory.Futures;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.SequenceLease;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.engineapi.SequenceProtocol.Claimant;
+import turntable.net.Deadline;
+import turntable.sql.memory.Futures;
 
 /** This node's dealings with one sequence, through all its leases. The monitor guards it. */
 final class KnownSequence {

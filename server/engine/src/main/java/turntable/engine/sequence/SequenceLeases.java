@@ -74,8 +74,8 @@ public final class SequenceLeases {
   }
 
   /**
-   * Statements wait briefly until a long batch has {@code drawn}, as a value of theirs would make it
-   * run again. Only speed depends on this.
+   * Statements wait briefly until a long batch has {@code drawn}, as a value of theirs would make
+   * it run again. Only speed depends on this.
    */
   public void putFirst(long sequenceId, CompletableFuture<?> drawn) {
     KnownSequence sequence = known.get(sequenceId);

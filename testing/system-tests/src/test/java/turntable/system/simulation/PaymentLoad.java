@@ -31,22 +31,27 @@ public final class PaymentLoad {
           "CREATE TABLE accounts (id integer PRIMARY KEY, cents bigint NOT NULL CHECK (cents >= 0), changed_at timestamptz)",
           """
           CREATE TABLE history (id bigserial PRIMARY KEY, account integer NOT NULL,
-            cents_before bigint NOT NULL, cents_after bigint NOT NULL, changed_at timestamptz)""",
+            cents_before bigint NOT NULL, cents_after bigint NOT NULL, changed_at timestamptz)\
+          """,
           "CREATE TABLE payments (key bigint PRIMARY KEY, made_at timestamptz NOT NULL DEFAULT now())",
           """
           CREATE TABLE entries (id bigserial PRIMARY KEY, payment bigint NOT NULL REFERENCES payments,
-            account integer NOT NULL REFERENCES accounts, cents bigint NOT NULL)""",
+            account integer NOT NULL REFERENCES accounts, cents bigint NOT NULL)\
+          """,
           """
           INSERT INTO accounts SELECT id, CASE WHEN mod(id, 50) = 0 THEN 5000 ELSE 1000000000000 END
-            FROM generate_series(0, %d) id"""
+            FROM generate_series(0, %d) id\
+          """
               .formatted(MERCHANTS + CUSTOMERS),
           """
           CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-            NEW.changed_at := now(); RETURN NEW; END $$""",
+            NEW.changed_at := now(); RETURN NEW; END $$\
+          """,
           """
           CREATE FUNCTION keep_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
             INSERT INTO history (account, cents_before, cents_after, changed_at)
-              VALUES (NEW.id, OLD.cents, NEW.cents, NEW.changed_at); RETURN NULL; END $$""",
+              VALUES (NEW.id, OLD.cents, NEW.cents, NEW.changed_at); RETURN NULL; END $$\
+          """,
           "CREATE TRIGGER stamp BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION stamp()",
           "CREATE TRIGGER keep AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION keep_history()");
 
@@ -67,7 +72,8 @@ public final class PaymentLoad {
   private static final String BREAKS_IN_HISTORY =
       """
       SELECT count(*) FROM (SELECT cents_before, lag(cents_after) OVER (PARTITION BY account ORDER BY id) AS left_by_last
-        FROM history) h WHERE cents_before <> left_by_last""";
+        FROM history) h WHERE cents_before <> left_by_last\
+      """;
 
   private final Testbed bed;
   private final Random random;

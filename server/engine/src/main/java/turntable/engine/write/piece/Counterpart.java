@@ -1,11 +1,11 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.Flow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.rows.RowKey;
+import turntable.engineapi.Flow;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Partnership.Influence;

@@ -175,10 +175,11 @@ final class Partner {
     Partnership.Lock lock =
         new Partnership.Lock(0, need.tableId(), need.key().array(), need.mode());
     Reply.Why why =
-        answerTo(start(
-                Partnership.AWAIT,
-                new Partnership.Await(batch, waiter, lock, holdsOthers, seniorityNanos),
-                Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE)))
+        answerTo(
+                start(
+                    Partnership.AWAIT,
+                    new Partnership.Await(batch, waiter, lock, holdsOthers, seniorityNanos),
+                    Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE)))
             .refusal();
     if (why != null) {
       throw new AgainException(why);

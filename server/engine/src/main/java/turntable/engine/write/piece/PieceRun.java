@@ -124,7 +124,10 @@ final class PieceRun implements Speculation {
   }
 
   boolean isInDoubt() {
-    return provisional || unconfirmed || theirs().inDoubt() || tables().stream().anyMatch(PieceTable::isInDoubt);
+    return provisional
+        || unconfirmed
+        || theirs().inDoubt()
+        || tables().stream().anyMatch(PieceTable::isInDoubt);
   }
 
   /** Tells the stamps of its rows. */
@@ -267,7 +270,11 @@ final class PieceRun implements Speculation {
    * batch runs again. If it returns false, it is spoilt and may have taken serial values.
    */
   boolean stillHolds(Loan loan, Serials now, Account theirs) {
-    if (!now.equals(serials) || stop() != null || arrival.piece().undone() || metGuess || readClock) {
+    if (!now.equals(serials)
+        || stop() != null
+        || arrival.piece().undone()
+        || metGuess
+        || readClock) {
       return false;
     }
     try {

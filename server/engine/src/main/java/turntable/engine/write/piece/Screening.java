@@ -51,7 +51,13 @@ final class Screening {
     if (trials.serials().guessAnew()) {
       trials.startOver();
     }
-    PieceRun run = trials.next(piece, Counterpart.UNHEARD);
+    PieceRun run;
+    try {
+      run = trials.next(piece, Counterpart.UNHEARD);
+    } catch (RuntimeException _) {
+      // The real batch deals with it, and also frees the loan's locks.
+      return false;
+    }
     if (run.waitsHere()) {
       piece.unheard = piece.piece().partner() != null;
       setAside.accept(run);

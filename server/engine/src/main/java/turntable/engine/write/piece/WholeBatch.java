@@ -162,7 +162,9 @@ final class WholeBatch {
     for (Arrival piece : pieces) {
       if (!piece.reply().isDone()) {
         runs.add(on.next(piece, partner.accountOf(piece)));
-        if (tellsEarly && runs.size() % EARLY_LOT == 0 && runs.size() + EARLY_LOT / 2 < pieces.size()) {
+        if (tellsEarly
+            && runs.size() % EARLY_LOT == 0
+            && runs.size() + EARLY_LOT / 2 < pieces.size()) {
           tellEarly();
         }
       }

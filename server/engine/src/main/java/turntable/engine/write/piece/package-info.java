@@ -11,11 +11,12 @@
  *   <li>Running: a {@code PieceRun} is one run of one piece, whose {@code OwnSteps} it computes. It
  *       has a {@code PieceTable} for each table, over the {@code BorrowedTable} of its batch's
  *       {@code Loan}. {@code Serials} guesses its sequence values, and a {@code StepMemo} spares
- *       computing a step twice.
+ *       computing a step twice. A run that would go the same way again is kept whole.
  *   <li>Committing: a {@code WholeBatch} or a {@code SlicedBatch} has the runs made, and {@code
  *       Commits} sends them, once {@code Foretelling} has given the proxies their answers.
  *   <li>Waiting: pieces that meet another's lock hold nothing, and join a {@code SharedWait}. The
- *       lane's {@code Backlog} has them, and chooses the next batch.
+ *       lane's {@code Backlog} has them, and chooses the next batch. A {@code Screening} finds them
+ *       in a long batch without taking locks.
  *   <li>Two writers: the leader knows the other as its {@code Partner}, which runs its own steps as
  *       a {@code GuestBatch} of a {@code GuestLine}.
  * </ul>
