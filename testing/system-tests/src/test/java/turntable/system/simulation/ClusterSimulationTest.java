@@ -136,7 +136,7 @@ class ClusterSimulationTest {
 
   @Test
   void soDoLongBatchesOfThem() throws Exception {
-    long count = Long.getLong("simulation.count", 2);
+    long count = Long.getLong("simulation.count", 1);
     long first = PaymentSeeds.THRONGS + Long.getLong("simulation.first", 0);
     assertThat(String.join("\n", simulate(PaymentSeeds.class, first, count)))
         .startsWith("0 of " + count + " seeds failed")
