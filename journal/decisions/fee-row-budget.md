@@ -56,19 +56,23 @@ At 1,200 a second through four flips, the p99 fell from 332 to 78 ms. In the rep
 - **The statement** that waits for a batch had mostly waited for it anyway, for the key of the value that both wanted.
 - **An early turn** is an ordinary turn with the pieces so far, so no message is new. The partner keeps the runs that it has made.
 
-On real processes, on five cores of that machine and without code caches, there was one run of each build. No answer was wrong.
+On real processes, on five cores of that machine and without code caches, the builds ran twice each: after, before, before, after. No answer was wrong.
 
 | Payments a second | Before | After |
 | --- | --- | --- |
-| Cold, through flips, offered 700 | 353, with 1 refusal | 473, with 81 |
-| Still, offered 1,500; 2,500 | 1,121; 1,005 | 1,249; 1,230 |
-| Through flips, offered 1,500 | 702 | 675 |
+| Cold, through flips, offered 700 | 353; 366 | 473; 516 |
+| Its refusals | 1; 271 | 81; 43 |
+| Still, offered 1,500, one run | 1,121 | 1,249 |
+| Still, offered 2,500, one run | 1,005 | 1,230 |
+| Through flips, offered 1,500 | 702; 739 | 675; 759 |
 
-**These do not show the gain.** The cores were full, and the clients up to ten seconds behind. The cause of the 81 refusals was not found. The model with a lane four times as slow, offered 800 for 7 s through flips, refused none: it served 311 before and 506 after, with the tables flipping in another order.
+**These show little of the gain, and none through flips once warm.** The cores were full, and the clients up to ten seconds behind. The model with a lane four times as slow, offered 800 for 7 s through flips, refused none: it served 311 before and 506 after, with the tables flipping in another order.
+
+In one run of a sale with ordinary features, the plain one made 3,680 a second before the others and 5,668 after them. With its `COMMIT` in a trip of its own it made 340, and with an earlier read in one, 2,865. All others made over 3,100.
 
 ## What stands in the way
 
-With only 30 µs for a run and no other computing, the earlier code had a p99 of 50 ms at 2,500 a second with one writer, and of 73 to 128 with two. So a faster lane alone cannot meet W5.
+With only 30 µs for a run and no other computing, the earlier code had a p99 of 50 ms at 2,500 a second with one writer, and of 73 to 128 with two. The later code has 52, and 52 to 101, in runs of 1 s. So a faster lane alone cannot meet W5.
 One payment in a hundred is the p99, and that one waits behind a batch for each of its three rows, and then behind the others of its kind.
 
 With a partner a piece still takes about 500 µs of the row's time in the model, where 280 are left at the target. Runs on the pieces' own threads were not tried again: in the replay, a run whose serials have shifted costs three quarters of a first one.
