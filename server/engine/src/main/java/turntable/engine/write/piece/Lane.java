@@ -141,26 +141,37 @@ final class Lane {
       EagerThreads.beLate();
     }
     Address partner = lot.partner();
-    if (partner == null
-        && lot.granted().isEmpty()
-        && !waitsForStorage
-        && lot.pieces().size() > SlicedBatch.SLICE) {
-      Loan loan = lot.loan(context);
-      SlicedBatch sliced = new SlicedBatch(context, loan);
-      sliced.play(lot.pieces(), this::setAside);
-      waitsForStorage = sliced.waitedForStorage();
-      if (lot.pieces().isEmpty()) {
-        return;
-      }
-      lot.barred().addAll(loan.barred());
-    }
     Loan loan = lot.loan(context);
     if (partner != null) {
       loan.partner().follow(lines.apply(partner));
     }
+    if (lot.pieces().size() > SlicedBatch.SLICE) {
+      screen(lot.pieces(), loan);
+    }
+    if (partner == null && !waitsForStorage && lot.pieces().size() > SlicedBatch.SLICE) {
+      SlicedBatch sliced = new SlicedBatch(context, loan);
+      boolean spent = sliced.play(lot.pieces(), this::setAside);
+      waitsForStorage = sliced.waitedForStorage();
+      if (lot.pieces().isEmpty()) {
+        return;
+      }
+      loan = spent ? loan.successor() : loan;
+    }
     WholeBatch whole = new WholeBatch(context, loan, lot.pieces());
     whole.play(lot.crowded(), lot.turn()).forEach(this::setAside);
     waitsForStorage = whole.waitedForStorage();
+  }
+
+  private void screen(List<Arrival> pieces, Loan loan) {
+    List<Arrival> deferred =
+        new Screening(context, loan, this::setAside).sort(pieces, this::hasGrant);
+    synchronized (this) {
+      deferred.forEach(backlog::putBackForGrant);
+    }
+  }
+
+  private synchronized boolean hasGrant() {
+    return backlog.hasGrant();
   }
 
   private synchronized void setAside(PieceRun blocked) {
