@@ -83,7 +83,8 @@ class LocksTest {
     Holder present = holder();
     tryLock(present, ROW, LockMode.CHANGE, 1);
     List<Holder> admitted = new ArrayList<>(List.of(present));
-    for (char name : arrivals.toCharArray()) {
+    for (int i = 0; i < arrivals.length(); i++) {
+      char name = arrivals.charAt(i);
       Holder waiter = holder();
       if (Character.isLowerCase(name)) {
         waiter.beBrief(() -> turns.append('+'));
