@@ -55,6 +55,10 @@ here, and long jobs ran at a low priority even while they held locks. A four-min
 eeefd47, four shared cores) had a worst short write of 182 ms, a p99 of 22.5 ms against 14.1 before the jobs, and 1.0001 attempts each.
 The 40 minutes were not repeated.
 
+**A third time, with batches.** The same 40-minute run on d6314d952, with the cluster on four cores of a busy machine. The read took 2,403 s and the write 2,448 s, and neither started over.
+The three flips took 76 to 123 ms, and 530 files were cleaned up. The 711,082 short writes took 1.00001 attempts each. Their p99 was 43 ms, against 53 before the jobs, and the worst was 751 ms.
+The script's last check failed: two runs of pgbench had one process id, so one log replaced the other. By pgbench's own totals, all 763,292 writes were in the table once. Each run now has its own log.
+
 Sleeping jobs had hidden a worse fault. The first short trial stalled short writes for 54 s, until the jobs ended: a carrier of the JDK's pool takes
 a thread that yields straight back, so two busy jobs starved a node with two carriers. Work now moves to threads of its own after 50 ms. The same
 trial then gave 245 ms, with the write catching up at full cost.

@@ -28,8 +28,10 @@ printf '%s\n' "\\set id random_zipfian(1, $rows, 1.001)" "UPDATE loans SET paid 
 
 # traffic NAME: short writes in runs of ten seconds, until the file NAME.over is there.
 traffic() {
+  local run=0
+  # pgbench names its log by its process id, which can come round again.
   while [ ! -e "$1.over" ]; do
-    pgbench -n -M prepared -f short.sql -c 30 -R 300 -T 10 -l --log-prefix "$1.log" >>"$1.out" 2>&1
+    pgbench -n -M prepared -f short.sql -c 30 -R 300 -T 10 -l --log-prefix "$1.log.$((run += 1))" >>"$1.out" 2>&1
   done
 }
 
