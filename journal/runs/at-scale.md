@@ -19,3 +19,12 @@ The last such run is [four releases old](thousand-machines.md). A small cluster 
 6. Is every answer right while proxies are frozen and cut off, the leader dies, and 5% of the machines fail at once?
 
 Five nodes share each machine of 3 cores, so that takes about 680 cores with the generators.
+
+## The questions for the next size
+
+The busiest row now [passes groups](../decisions/groups-at-a-row.md), the fee row's [batches are screened](../decisions/fee-row-budget.md), and a move keeps to the clients' waits.
+
+7. With twice the proxies and half as many engine nodes again, does the rate follow? We predict 90,000/s while nothing moves, with the fee row as the limit.
+8. At two thirds of that, is every statement served through a move, a lost zone and a restart of every node?
+
+That takes 220 cores, and 72 for nine generators. A third more machines are started, and those whose hosts withhold the most time are given back at once.
