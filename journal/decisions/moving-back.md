@@ -17,3 +17,5 @@ Two more costs went with it. A move no longer lists every table in one request, 
 And a table that was loaded during the rehearsal, and not written since, is not loaded again for its wave.
 
 What is left: each wave's record is a change of definitions, so each proxy's statements wait for one request to the catalog.
+
+Under load the waves now [rest and give way](pace-of-a-move.md), so a busy cluster goes back more slowly than this.
