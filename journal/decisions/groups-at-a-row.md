@@ -52,6 +52,7 @@ So a payment that follows a batch holds the fee row for 9.5 trips in place of 12
 - **The triggered write.** The lock's answer may tell of a commit that came after the transaction lost another lock. `BEFORE` triggers now see that row while the read point is on its way (`OwedCheck`), but no notice, error, `AFTER` trigger or answer comes before it.
   The write runs on the version that its writer had at the lock. This is only for a transaction that has already written the table, whose lock on it keeps new definitions off.
   The first build failed when a trigger locked a further table, about which the read point had not asked. `TriggersInPiecesTest` found that.
+  A later test found that a trigger's `setval`, `nextval` or signal outlasted the `40001`, and so told of the rival's commit. These now wait for the check too.
 
 What is left of the 9.5: two for the batch before it, two for its commit, two for its client, and 3.5 at writers. Running the triggers at the writer would spare two more.
 

@@ -88,7 +88,10 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
    */
   <T> T lockToChange(Supplier<T> lock);
 
-  /** Call it before the client hears of rows from {@link #lockToChange}, even by an error. */
+  /**
+   * Call it before the client hears of rows from {@link #lockToChange}, even by an error, and
+   * before they lead to anything that a rollback leaves in place.
+   */
   void settleLocks();
 
   /** For when the statement that owes {@link #settleLocks} has ended, well or not. */

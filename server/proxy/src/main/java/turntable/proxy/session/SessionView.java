@@ -264,6 +264,7 @@ public final class SessionView implements SessionInfo {
 
   @Override
   public boolean signal(int processId, boolean terminate) {
+    session.transaction().settleLocks();
     Sessions sessions = session.services().sessions();
     Rights rights = session.roles().rights(entries());
     Activity target = sessions.find(processId);

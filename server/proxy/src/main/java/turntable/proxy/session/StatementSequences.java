@@ -186,6 +186,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   }
 
   private <T> T withClient(Function<SequenceClient, T> work) {
+    session.transaction().settleLocks();
     return session
         .transaction()
         .sequences()

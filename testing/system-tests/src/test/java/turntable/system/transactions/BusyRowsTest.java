@@ -66,11 +66,15 @@ class BusyRowsTest extends TappedCluster {
         "RETURN NEW",
         "RETURN NULL",
         "RAISE NOTICE 'found %', OLD.v; RETURN NEW",
-        "RAISE EXCEPTION 'found %', OLD.v"
+        "RAISE EXCEPTION 'found %', OLD.v",
+        "PERFORM setval('told', OLD.v); RETURN NEW",
+        "NEW.v := nextval('told'); RETURN NEW",
+        "PERFORM pg_terminate_backend(current_setting('test.rival')::int); RETURN NEW"
       })
   void aTriggerTellsNothingOfACommitThatCameAfterALostLock(String action) throws SQLException {
     createOther();
     one.must(
+        "CREATE SEQUENCE told",
         "CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$"
             .formatted(action),
         "CREATE TRIGGER tell BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.v = 7) EXECUTE FUNCTION tell()");
@@ -78,6 +82,7 @@ class BusyRowsTest extends TappedCluster {
         Connection connection = cluster.connect("proxy-2");
         Statement waiter = connection.createStatement()) {
       waiter.execute("SET search_path = " + schema);
+      waiter.execute("SET test.rival = " + rival.must("SELECT pg_backend_pid()"));
       one.must("BEGIN", "UPDATE t SET v = 7 WHERE id = 1");
       waiter.execute("BEGIN");
       waiter.execute(OTHER);
@@ -92,6 +97,7 @@ class BusyRowsTest extends TappedCluster {
 
       assertThat(failure.join().getSQLState()).isEqualTo("40001");
       assertThat((Object) waiter.getWarnings()).isNull();
+      assertThat(rival.must("SELECT nextval('told')")).isEqualTo("1");
     }
   }
 }
