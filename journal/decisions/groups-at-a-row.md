@@ -12,6 +12,9 @@ A waiter is *brief* if it passes the row on without waiting for a client: a lone
 
 Those who come during a group form the next. So a brief waiter never waits longer than in strict order, and a client is passed by one group. Runs of clients need no limit: one ends at the first brief waiter.
 
+**Wrong guess: that follows from the order alone.** A `FOR KEY SHARE` gets the row from the back of the queue, beside a group's member, and so opened the next group before any client had had a turn.
+Clients then waited up to 7.7 s, against 0.35 s without such readers. Now no group gathers while one that the last has passed is still waiting.
+
 | Option | Verdict |
 | --- | --- |
 | Ask ahead while a client has the row, and let the partner recall its locks | Saves one more trip for each group, about 4%. It needs a new message, and a transfer's other row is often busy too. Not built. |

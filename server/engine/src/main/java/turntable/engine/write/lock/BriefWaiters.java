@@ -18,15 +18,18 @@ final class BriefWaiters {
 
   /**
    * Moves all brief waiters to the head. The others then follow one another, and only the first has
-   * commits to wait for. Each is passed once, as no brief one is left ahead of it.
+   * commits to wait for. None is passed twice, though a newcomer may get the row out of turn and so
+   * open another group.
    */
   static void gather(List<Lock.Waiter> queue) {
-    if (queue.stream().noneMatch(Lock.Waiter::inTurn)) {
+    if (queue.stream().noneMatch(waiter -> waiter.inTurn() || waiter.holder().passedByGroup)) {
       Map<Boolean, List<Lock.Waiter>> brief =
           queue.stream().collect(partitioningBy(waiter -> waiter.holder().isBrief()));
+      List<Lock.Waiter> others = requireNonNull(brief.get(false));
+      others.forEach(waiter -> waiter.holder().passedByGroup = true);
       queue.clear();
       queue.addAll(requireNonNull(brief.get(true)));
-      queue.addAll(requireNonNull(brief.get(false)));
+      queue.addAll(others);
     }
   }
 

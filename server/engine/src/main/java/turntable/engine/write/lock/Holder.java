@@ -68,6 +68,9 @@ public final class Holder {
   /** Whether it has been told that its turn is near, since it last joined a queue. */
   boolean inGroup;
 
+  /** Whether a group has gathered ahead of it since then. */
+  boolean passedByGroup;
+
   /** Null unless it is brief. */
   private volatile @Nullable Runnable whenNear;
 

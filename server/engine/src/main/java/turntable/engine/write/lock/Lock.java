@@ -365,6 +365,7 @@ final class Lock {
   /** One who strengthens a lock goes first, as the others may be waiting for it. */
   void enqueue(Waiter waiter) {
     waiter.holder().inGroup = false;
+    waiter.holder().passedByGroup = false;
     if (lastPassedAt == 0 && waiters.isEmpty()) {
       firstQueuedAt = System.nanoTime();
     }

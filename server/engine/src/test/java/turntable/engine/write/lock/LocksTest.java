@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import turntable.engine.run.AgainException;
@@ -110,6 +111,29 @@ class LocksTest {
   @Test
   void briefWaitersOfALongQueueGoTogetherButPassNobodyBeforeTheFirstOnesTurn() {
     assertThat(turnsOf("ABcDeFgHiJkLmNoPqRsT")).isEqualTo("ABc++++++++egikmoqsDFHJLNPRT");
+  }
+
+  private Holder queueBrief(LockMode mode, int step) {
+    Holder waiter = holder();
+    waiter.beBrief(() -> {});
+    var _ = queue(waiter, ROW, mode, step);
+    return waiter;
+  }
+
+  @Test
+  void aNewcomerThatGetsTheRowOutOfTurnLeadsNoSecondGroupPastAClient() {
+    Holder present = holder();
+    tryLock(present, ROW, LockMode.CHANGE, 1);
+    Holder opener = queueBrief(LockMode.FOR_UPDATE, 1);
+    List<CompletableFuture<Void>> clients =
+        Stream.generate(() -> queue(holder(), ROW, LockMode.CHANGE, 1)).limit(20).toList();
+    Holder member = queueBrief(LockMode.CHANGE, 1);
+    locks.end(present, 0);
+
+    Holder sharer = queueBrief(LockMode.FOR_KEY_SHARE, 1);
+    queueBrief(LockMode.CHANGE, 1);
+    List.of(opener, sharer, member).forEach(holder -> locks.end(holder, 0));
+    assertThat(clients.getFirst()).isCompleted();
   }
 
   /** The one row, or nothing. */
