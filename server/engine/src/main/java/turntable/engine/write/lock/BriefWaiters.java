@@ -18,19 +18,27 @@ final class BriefWaiters {
 
   /**
    * Moves all brief waiters to the head. The others then follow one another, and only the first has
-   * commits to wait for. None is passed twice, though a newcomer may get the row out of turn and so
-   * open another group.
+   * commits to wait for. No client that came before the opener is passed, or newcomers that get the
+   * row out of turn would starve it.
    */
-  static void gather(List<Lock.Waiter> queue) {
-    if (queue.stream().noneMatch(waiter -> waiter.inTurn() || waiter.holder().passedByGroup)) {
-      Map<Boolean, List<Lock.Waiter>> brief =
-          queue.stream().collect(partitioningBy(waiter -> waiter.holder().isBrief()));
-      List<Lock.Waiter> others = requireNonNull(brief.get(false));
-      others.forEach(waiter -> waiter.holder().passedByGroup = true);
-      queue.clear();
-      queue.addAll(requireNonNull(brief.get(true)));
-      queue.addAll(others);
+  static void gather(List<Lock.Waiter> queue, Lock.Waiter opener) {
+    if (queue.stream().anyMatch(Lock.Waiter::inTurn)) {
+      return;
     }
+    int from = queue.size();
+    while (from > 0 && mayPass(opener, queue.get(from - 1))) {
+      from--;
+    }
+    List<Lock.Waiter> later = queue.subList(from, queue.size());
+    Map<Boolean, List<Lock.Waiter>> brief =
+        later.stream().collect(partitioningBy(waiter -> waiter.holder().isBrief()));
+    later.clear();
+    later.addAll(requireNonNull(brief.get(true)));
+    later.addAll(requireNonNull(brief.get(false)));
+  }
+
+  private static boolean mayPass(Lock.Waiter opener, Lock.Waiter other) {
+    return other.holder().isBrief() || !other.cameBefore(opener);
   }
 
   /** Tells the brief waiters at the head of a queue that their turns are near. */

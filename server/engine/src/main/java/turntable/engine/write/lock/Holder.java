@@ -68,9 +68,6 @@ public final class Holder {
   /** Whether it has been told that its turn is near, since it last joined a queue. */
   boolean inGroup;
 
-  /** Whether a group has gathered ahead of it since then. */
-  boolean passedByGroup;
-
   /** Null unless it is brief. */
   private volatile @Nullable Runnable whenNear;
 

@@ -365,7 +365,6 @@ final class Lock {
   /** One who strengthens a lock goes first, as the others may be waiting for it. */
   void enqueue(Waiter waiter) {
     waiter.holder().inGroup = false;
-    waiter.holder().passedByGroup = false;
     if (lastPassedAt == 0 && waiters.isEmpty()) {
       firstQueuedAt = System.nanoTime();
     }
@@ -401,7 +400,7 @@ final class Lock {
   void admit() {
     int blockedByEarlier = 0;
     int blockedByAdmitted = 0;
-    boolean opensGroup = false;
+    Waiter opener = null;
     for (Iterator<Waiter> queue = waiters.iterator(); queue.hasNext(); ) {
       Waiter waiter = queue.next();
       LockMode mode = waiter.mode();
@@ -415,7 +414,9 @@ final class Lock {
         waiter.holder().noteKeptFor(0);
         // A request that was sent again may be further back, and must not wait for itself.
         blockedByAdmitted |= waiter.holder().waits.size() == 1 ? mode.blocked() : 0;
-        opensGroup |= key != null && BriefWaiters.opensGroup(waiter);
+        if (opener == null && key != null && BriefWaiters.opensGroup(waiter)) {
+          opener = waiter;
+        }
         waiter.granted().complete(null);
         if ((wantedByWaiters & ~blockedByAdmitted) == 0) {
           break;
@@ -426,9 +427,9 @@ final class Lock {
     }
     if (waiters.isEmpty()) {
       wantedByWaiters = 0;
-    } else if (opensGroup) {
+    } else if (opener != null) {
       if (waiters.size() >= LONG_QUEUE) {
-        BriefWaiters.gather(waiters);
+        BriefWaiters.gather(waiters, opener);
       }
       BriefWaiters.call(waiters);
     }
