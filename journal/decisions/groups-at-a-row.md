@@ -13,7 +13,16 @@ A waiter is *brief* if it passes the row on without waiting for a client: a lone
 Those who come during a group form the next. So a brief waiter never waits longer than in strict order, and a client is passed by one group. Runs of clients need no limit: one ends at the first brief waiter.
 
 **Wrong guess: that follows from the order alone.** A `FOR KEY SHARE` gets the row from the back of the queue, beside a group's member, and so opened the next group before any client had had a turn.
-Clients then waited up to 7.7 s, against 0.35 s without such readers. Now no group gathers while one that the last has passed is still waiting.
+Clients then got `40001` after 9 s, where they waited 0.35 s at most without such readers. A write that is sent again passes others too, by its step. Neither opens a group now.
+
+| Rule against that | Trips a transfer with 60 clients | With 200, for each seed |
+| --- | --- | --- |
+| None | | 1.40, 1.43, 1.65 |
+| No group gathers while a client that the last one passed is waiting | 1.34 | 1.93 |
+| A group passes only the clients that came after its opener | 1.30 | 1.68, 1.63, 1.69 |
+| Only a waiter that has passed nobody opens a group (chosen, as the simplest) | 1.27 | 1.70, 1.46, 1.70 |
+
+These are on the final code, which no longer reaches the 1.14 below. The two rules that lost are in the commits before the chosen one.
 
 | Option | Verdict |
 | --- | --- |

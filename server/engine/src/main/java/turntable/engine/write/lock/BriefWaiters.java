@@ -11,34 +11,29 @@ import java.util.Map;
  * pass it on without waiting for a client. See journal/decisions/groups-at-a-row.md.
  */
 final class BriefWaiters {
-  /** Whether those behind a waiter that has got the row may form a group with it. */
-  static boolean opensGroup(Lock.Waiter admitted) {
-    return admitted.holder().isBrief() && !admitted.holder().inGroup;
+  /**
+   * Whether those behind a waiter that has got the row may form a group with it. One that has
+   * passed others, by its mode or its step, opens none: a stream of those would starve the clients.
+   */
+  static boolean opensGroup(Lock.Waiter admitted, boolean wasFirst) {
+    return wasFirst
+        && admitted.step() <= 1
+        && admitted.holder().isBrief()
+        && !admitted.holder().inGroup;
   }
 
   /**
    * Moves all brief waiters to the head. The others then follow one another, and only the first has
-   * commits to wait for. No client that came before the opener is passed, or newcomers that get the
-   * row out of turn would starve it.
+   * commits to wait for. Each is passed once, as no brief one is left ahead of it.
    */
-  static void gather(List<Lock.Waiter> queue, Lock.Waiter opener) {
-    if (queue.stream().anyMatch(Lock.Waiter::inTurn)) {
-      return;
+  static void gather(List<Lock.Waiter> queue) {
+    if (queue.stream().noneMatch(Lock.Waiter::inTurn)) {
+      Map<Boolean, List<Lock.Waiter>> brief =
+          queue.stream().collect(partitioningBy(waiter -> waiter.holder().isBrief()));
+      queue.clear();
+      queue.addAll(requireNonNull(brief.get(true)));
+      queue.addAll(requireNonNull(brief.get(false)));
     }
-    int from = queue.size();
-    while (from > 0 && mayPass(opener, queue.get(from - 1))) {
-      from--;
-    }
-    List<Lock.Waiter> later = queue.subList(from, queue.size());
-    Map<Boolean, List<Lock.Waiter>> brief =
-        later.stream().collect(partitioningBy(waiter -> waiter.holder().isBrief()));
-    later.clear();
-    later.addAll(requireNonNull(brief.get(true)));
-    later.addAll(requireNonNull(brief.get(false)));
-  }
-
-  private static boolean mayPass(Lock.Waiter opener, Lock.Waiter other) {
-    return other.holder().isBrief() || !other.cameBefore(opener);
   }
 
   /** Tells the brief waiters at the head of a queue that their turns are near. */

@@ -400,7 +400,8 @@ final class Lock {
   void admit() {
     int blockedByEarlier = 0;
     int blockedByAdmitted = 0;
-    Waiter opener = null;
+    boolean opensGroup = false;
+    boolean isFirst = true;
     for (Iterator<Waiter> queue = waiters.iterator(); queue.hasNext(); ) {
       Waiter waiter = queue.next();
       LockMode mode = waiter.mode();
@@ -414,22 +415,21 @@ final class Lock {
         waiter.holder().noteKeptFor(0);
         // A request that was sent again may be further back, and must not wait for itself.
         blockedByAdmitted |= waiter.holder().waits.size() == 1 ? mode.blocked() : 0;
-        if (opener == null && key != null && BriefWaiters.opensGroup(waiter)) {
-          opener = waiter;
-        }
+        opensGroup |= key != null && BriefWaiters.opensGroup(waiter, isFirst);
         waiter.granted().complete(null);
         if ((wantedByWaiters & ~blockedByAdmitted) == 0) {
           break;
         }
       } else {
         blockedByEarlier |= mode.blocked();
+        isFirst = false;
       }
     }
     if (waiters.isEmpty()) {
       wantedByWaiters = 0;
-    } else if (opener != null) {
+    } else if (opensGroup) {
       if (waiters.size() >= LONG_QUEUE) {
-        BriefWaiters.gather(waiters, opener);
+        BriefWaiters.gather(waiters);
       }
       BriefWaiters.call(waiters);
     }

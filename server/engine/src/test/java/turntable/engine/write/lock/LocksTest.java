@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.LockMode;
@@ -120,8 +122,9 @@ class LocksTest {
     return waiter;
   }
 
-  @Test
-  void aNewcomerThatGetsTheRowOutOfTurnLeadsNoSecondGroupPastAClient() {
+  @ParameterizedTest
+  @CsvSource({"FOR_KEY_SHARE, 1", "CHANGE, 2"})
+  void aNewcomerThatGetsTheRowOutOfTurnLeadsNoGroupPastAClient(LockMode mode, int step) {
     Holder present = holder();
     tryLock(present, ROW, LockMode.CHANGE, 1);
     Holder opener = queueBrief(LockMode.FOR_UPDATE, 1);
@@ -130,9 +133,9 @@ class LocksTest {
     Holder member = queueBrief(LockMode.CHANGE, 1);
     locks.end(present, 0);
 
-    Holder sharer = queueBrief(LockMode.FOR_KEY_SHARE, 1);
+    Holder newcomer = queueBrief(mode, step);
     queueBrief(LockMode.CHANGE, 1);
-    List.of(opener, sharer, member).forEach(holder -> locks.end(holder, 0));
+    List.of(opener, member, newcomer).forEach(holder -> locks.end(holder, 0));
     assertThat(clients.getFirst()).isCompleted();
   }
 
