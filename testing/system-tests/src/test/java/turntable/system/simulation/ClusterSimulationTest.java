@@ -340,6 +340,13 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void noPieceCommitsBeforeItsRunHasSeenAnEarlyTurnsAnswer() throws Exception {
+    assertThat(simulate(EarlyTurn.class, 0, 1))
+        .containsExactly(
+            "an error at the partner: told of 16, answers [1, 23505], paid 25, noted 25");
+  }
+
+  @Test
   void aWriteThatIsSentBackWithAPieceKeepsItsPlace() throws Exception {
     List<String> report = simulate(LostTurns.class, 0, 4, "keyed");
     assertThat(report).hasSize(2).startsWith("no flip: 123");
