@@ -44,7 +44,7 @@ public final class EarlyTurn {
 
     List<CompletableFuture<String>> answers = new ArrayList<>();
     for (Client client : clients) {
-      long key = 2 + answers.size();
+      long key = 2L + answers.size();
       long row = answers.size() < TOLD ? 2 : 3;
       answers.add(bed.meanwhile(() -> client.run(PIECE, key, row).count()));
       bed.pause(1);
