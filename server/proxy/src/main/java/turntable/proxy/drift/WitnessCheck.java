@@ -88,8 +88,8 @@ final class WitnessCheck {
     return builds;
   }
 
-  /** Called by one thread, often; it asks only nodes that are new, a few at a time. */
-  void refreshBuilds() {
+  /** Called often; it asks only nodes that are new, a few at a time. */
+  synchronized void refreshBuilds() {
     Fleet fleet = catalog.fleet();
     if (fleet.version() == buildsFromFleet) {
       return;
@@ -128,6 +128,23 @@ final class WitnessCheck {
    * RpcException if no node of engine B answers.
    */
   void ensure(Watch watch) {
+    while (true) {
+      List<Member> nodes = catalog.fleet().withRole(Member.Role.ENGINE_B);
+      try {
+        judge(watch);
+        return;
+      } catch (RpcException e) {
+        // A restart replaces nodes under a check, and the last of a build has no stand-in.
+        if (catalog.fleet().members().containsAll(nodes)) {
+          throw e;
+        }
+        // The verdict must not count for a build that has gone.
+        refreshBuilds();
+      }
+    }
+  }
+
+  private void judge(Watch watch) {
     watch.checking.lock();
     try {
       long under = builds;

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.demo.FaultyEngineB;
@@ -17,6 +19,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.indexes.InterceptingTransport;
 import turntable.system.simulation.InVirtualTime;
 
 /** A pass counts only for the builds of engine B that gave it. */
@@ -25,7 +28,9 @@ class UpgradeTest {
   private static final String UPGRADED = "engine-b-2";
 
   private final FaultyEngineB fault = new FaultyEngineB();
+  private final CompletableFuture<Boolean> held = new CompletableFuture<>();
   private volatile boolean upgraded;
+  private volatile @Nullable Address leaving;
 
   private Transport wrap(String node, Transport network) {
     if (!upgraded || !node.equals(UPGRADED)) {
@@ -76,5 +81,41 @@ class UpgradeTest {
       cluster.start(UPGRADED);
       sql.await("SELECT count(*) FROM turntable.drift WHERE found_by = 'witness'", "6", queries);
     }
+  }
+
+  @Test
+  void aWriteOutlastsTheLastNodeOfABuildThatWasCheckingIt(@TempDir Path directory)
+      throws Exception {
+    upgraded = true;
+    try (EmbeddedCluster cluster =
+            new EmbeddedCluster(directory, (node, network) -> holding(wrap(node, network)));
+        Sql sql = new Sql(cluster.connect())) {
+      sql.createPayments("payments");
+      sql.run("ALTER TABLE payments SET ENGINE b");
+      sql.run("SELECT pg_sleep(2)");
+      leaving = cluster.description().node(UPGRADED).address();
+      CompletableFuture<String> written =
+          CompletableFuture.supplyAsync(
+              () -> sql.answer("UPDATE payments SET big = big - 3 * id WHERE id = 1"),
+              Thread::startVirtualThread);
+      held.get(30, TimeUnit.SECONDS);
+      cluster.stop(UPGRADED);
+      assertThat(written.join()).isEqualTo("1");
+    }
+  }
+
+  /** The node that is leaving ends no check. */
+  private Transport holding(Transport network) {
+    return new InterceptingTransport(network) {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          Address to, Method<Q, R> method, Q request, Deadline deadline) {
+        if (method.equals(Trial.RUN) && to.equals(leaving)) {
+          held.complete(true);
+          return new CompletableFuture<>();
+        }
+        return network.call(to, method, request, deadline);
+      }
+    };
   }
 }
