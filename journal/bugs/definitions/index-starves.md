@@ -1,6 +1,6 @@
 # A concurrent index waits for a moment with no open writer
 
-Found by a model tester of clients. Open for indexes that can keep a row out, as `index-starves`.
+Found by a model tester of clients. Open for transactions of over 1.3 s, as `index-starves`.
 
 **Showed.** Beside three writers with overlapping transactions of 3 s, `CREATE INDEX CONCURRENTLY` and `DROP INDEX CONCURRENTLY` had not ended after 25 s. With transactions of 1 s they got `40001`. No row was wrong.
 
@@ -17,16 +17,6 @@ Beside 1.5 s they took about 20 s, and beside 3 s they had still not ended after
 But a transaction that had loaded 100,000 rows committed them without the new index, and nothing asked for a build. Reads scanned until a later write, 24 s on.
 Writers and upkeep learn of an index from the new definition, so both would need another way. A unique index also needs the open writers' rows checked at their commits. It was taken out.
 
-**Fixed for indexes that keep no row out.** That try was taken up again, with what it lacked.
-
-- After each wait that fails, the statement asks the writer which transactions are writing the table (`OpenWriters`). Once those of the first answer have ended, it commits beside the later ones, as PostgreSQL does. A wrong answer changes only the timing.
-  Holding the weak lock and polling would be simpler, but no one would find a deadlock with a writer that wants a stronger one.
-- A table's writer compares each request's indexes with its own. If they differ it asks the catalog, since the request may be the older. So later loads bring their part of the index, and the commit of a load without it starts a build.
-
-That costs a trip to the catalog for each statement of a transaction that was passed. It needs cluster version 7.
-
-**Why not unique ones.** A writer numbers its key locks by the table's unique keys, so a new key needs a new writer, and the open transactions' rows would have to be locked again under it.
-
 **Not tried.** A longer wait would stop payments for as long as the longest job.
 
-**Test.** `YieldingTest` shows what is fixed. So do `IndexBesideWritersTest` and `IndexBuildTest.aConcurrentBuildEndsThoughSomeWriterIsAlwaysOpen`. The former has the unique index, which is expected to fail.
+**Test.** `YieldingTest` shows the part that is fixed. `IndexBuildTest.aConcurrentBuildEndsThoughSomeWriterIsAlwaysOpen` is expected to fail.

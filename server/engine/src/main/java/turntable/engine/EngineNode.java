@@ -193,7 +193,7 @@ public final class EngineNode implements AutoCloseable {
                   tables.warm(table.id(), warm.position(), (Definition.Table) table.definition()));
           transactions.writers().expectTables();
         }));
-    IndexService.serve(transport, tables, transactions);
+    IndexService.serve(transport, tables);
     transport.serveBlocking(
         EngineProtocol.HISTORY,
         of -> new EngineProtocol.History(tables.history(of.tableId(), of.position())));

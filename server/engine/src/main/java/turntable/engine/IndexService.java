@@ -1,10 +1,8 @@
 package turntable.engine;
 
 import java.time.Duration;
-import turntable.engine.write.table.Transactions;
 import turntable.engineapi.CandidateCheck;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.OpenWriters;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.table.Tables;
@@ -17,8 +15,7 @@ final class IndexService {
 
   private IndexService() {}
 
-  static void serve(Transport transport, Tables tables, Transactions transactions) {
-    transport.serveBlocking(OpenWriters.METHOD, asked -> transactions.writing(asked.tableId()));
+  static void serve(Transport transport, Tables tables) {
     transport.serveBlocking(
         EngineProtocol.BUILD_INDEXES, at -> tables.buildIndexes(at.tableId(), at.position(), STEP));
     transport.serveBlocking(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +41,6 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
-import turntable.sql.schema.StoredObject;
-import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.CreateIndex;
 
@@ -86,10 +83,6 @@ final class IndexCommand {
 
   private LockMode tableMode = LockMode.SHARE;
   private Reached reached = Reached.NOWHERE;
-  private final EarlierWriters earlierWriters = new EarlierWriters();
-
-  /** The table or the index that the statement names. */
-  private @Nullable QualifiedName named;
 
   /** The tables that its last commit gave an index. */
   private List<Long> indexed = List.of();
@@ -107,7 +100,6 @@ final class IndexCommand {
   Answer dropConcurrently(SchemaChange.Drop drop) {
     transaction.requireAlone("DROP INDEX CONCURRENTLY");
     tableMode = LockMode.EXCLUSIVE;
-    named = drop.names().getFirst();
     return Answer.done(commit(true, editor -> SchemaChanges.apply(drop, editor)));
   }
 
@@ -117,7 +109,6 @@ final class IndexCommand {
     } else if (!call.place().isAlone()) {
       return schema.change(create, List.of(), call);
     }
-    named = create.table();
     Candidate candidate = propose(create);
     try {
       for (int checks = 1; candidate != null && !tryToAccept(candidate, create); checks++) {
@@ -156,7 +147,7 @@ final class IndexCommand {
 
   private boolean tryToAccept(Candidate candidate, CreateIndex create) {
     try {
-      building(candidate.tableId()).await();
+      building(candidate).await();
       checkWhole(candidate);
       return commit(
           create.concurrently(),
@@ -213,7 +204,7 @@ final class IndexCommand {
 
   private void checkChanges(Candidate candidate, Item table) {
     reached =
-        building(candidate.tableId())
+        building(candidate)
             .check(
                 table.table(),
                 table.entry().definedAt(),
@@ -275,7 +266,6 @@ final class IndexCommand {
               throw failure;
             }
             transaction.discardWork();
-            noteWriters();
             giveWay(yielding, began, since);
             return new Attempt.Again<T>();
           } finally {
@@ -294,7 +284,7 @@ final class IndexCommand {
     SessionWorkspace workspace = schema.workspace(List.of(), call, tableMode);
     T result;
     try {
-      result = change.apply(new Editor(workspace).besideWriters(earlierWriters.haveEnded()));
+      result = change.apply(new Editor(workspace));
     } finally {
       // An index calls only immutable functions.
       attempts.forgetCalls();
@@ -312,18 +302,6 @@ final class IndexCommand {
       attempts.commit();
     }
     return new Attempt.Done<T>(result);
-  }
-
-  private void noteWriters() {
-    Item item = earlierWriters.haveEnded() ? null : editor().findRelation(requireNonNull(named));
-    if (item != null) {
-      long tableId =
-          item.object() instanceof StoredObject.Index index ? index.tableId() : item.id();
-      Set<Long> open = building(tableId).openWriters();
-      if (open != null) {
-        earlierWriters.note(open);
-      }
-    }
   }
 
   private void giveWay(Yielding yielding, long attemptBegan, long waitingSince) {
@@ -356,8 +334,8 @@ final class IndexCommand {
     return session.services().dispatcher().readPoint(new long[] {tableId}).tables().get(tableId);
   }
 
-  private IndexBuilding building(long tableId) {
-    return session.services().dispatcher().indexesOf(tableId, session.cancellation());
+  private IndexBuilding building(Candidate candidate) {
+    return session.services().dispatcher().indexesOf(candidate.tableId(), session.cancellation());
   }
 
   private Editor editor() {

@@ -3,13 +3,10 @@ package turntable.proxy.dispatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
@@ -17,7 +14,6 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.CandidateCheck;
 import turntable.engineapi.CandidateCheck.Reached;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.OpenWriters;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
@@ -77,21 +73,6 @@ public final class IndexBuilding {
     }
   }
 
-  /** The transactions that are writing the table. Null if it is gone, or its writer may be old. */
-  public @Nullable Set<Long> openWriters() {
-    if (links.catalog().version() < OpenWriters.SINCE_VERSION) {
-      return null;
-    }
-    return this.<@Nullable Set<Long>>step(
-        null,
-        table -> {
-          // Unlike a build, this must follow the table.
-          node = null;
-          long[] ids = ask(table, OpenWriters.METHOD, new OpenWriters(tableId), _ -> false);
-          return LongStream.of(ids).boxed().collect(Collectors.toSet());
-        });
-  }
-
   /**
    * Checks the rows written since {@code from}, as far as the table's version at the call, and
    * returns how far that is. It throws StalePlanException unless the definition is still that of
@@ -131,7 +112,7 @@ public final class IndexBuilding {
     return reached;
   }
 
-  private <R extends @Nullable Object> R step(R ifDropped, Function<Newest, R> work) {
+  private <R> R step(R ifDropped, Function<Newest, R> work) {
     try (RetryBudget budget = RetryBudget.resume()) {
       while (true) {
         cancellation.throwIfCancelled();

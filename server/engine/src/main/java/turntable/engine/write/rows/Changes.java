@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batches;
-import turntable.sql.schema.Definition;
 import turntable.table.Change;
 import turntable.table.ChangeWriter;
 import turntable.table.Row;
@@ -39,24 +38,12 @@ public final class Changes {
   private final Tables tables;
   private final long tableId;
   private final Layout layout;
-  private volatile Definition.Table definition;
   private volatile @Nullable Function<Change, byte[]> encoder;
 
   public Changes(Tables tables, long tableId, Layout layout) {
     this.tables = tables;
     this.tableId = tableId;
     this.layout = layout;
-    definition = layout.definition();
-  }
-
-  /** The indexes that storage is to read and keep. */
-  public List<Definition.Index> indexes() {
-    return definition.indexes();
-  }
-
-  /** For indexes that keep no row out, which can come and go while the layout stays. */
-  public void takeIndexes(List<Definition.Index> indexes) {
-    definition = layout.definition().withIndexes(indexes);
   }
 
   public Layout layout() {
@@ -66,31 +53,31 @@ public final class Changes {
   public byte[] encode(Change change) {
     Function<Change, byte[]> known = encoder;
     if (known == null) {
-      encoder = known = tables.encoder(definition);
+      encoder = known = tables.encoder(layout.definition());
     }
     return known.apply(change);
   }
 
   public Change decode(byte[] change) {
-    return tables.decode(change, definition);
+    return tables.decode(change, layout.definition());
   }
 
   /** One change of the runs that executors wrote. Null if the ranges of two overlap. */
   public Change.@Nullable Files join(List<byte[]> runs, long position) {
-    return tables.join(tableId, position, runs, definition);
+    return tables.join(tableId, position, runs, layout.definition());
   }
 
   public Snapshot at(Version version) {
-    return tables.at(tableId, version.number(), version.position(), definition);
+    return tables.at(tableId, version.number(), version.position(), layout.definition());
   }
 
   /** A table of only these rows. */
   public Snapshot only(List<Row> rows) {
-    return tables.empty(tableId, definition).with(new Change.Rows(rows));
+    return tables.empty(tableId, layout.definition()).with(new Change.Rows(rows));
   }
 
   public void committed(Version version, Change change) {
-    tables.committed(tableId, version.number(), version.position(), change, definition);
+    tables.committed(tableId, version.number(), version.position(), change, layout.definition());
   }
 
   /**
@@ -119,7 +106,7 @@ public final class Changes {
    * Whether two changes surely have no key in common. Only primary keys can be compared in bulk.
    */
   public boolean areApart(Change first, Change second) {
-    return layout.constraints() == 1 && !tables.overlap(first, second, definition);
+    return layout.constraints() == 1 && !tables.overlap(first, second, layout.definition());
   }
 
   /** As {@link #anyBetween}, but says yes to a large change instead of reading it. */
@@ -149,7 +136,7 @@ public final class Changes {
         .mapToObj(from -> {
           long to = Math.min(through.number(), from + VERSIONS_AT_ONCE);
           return new Change.Several(
-              tables.changesBetween(tableId, from, to, through.position(), definition));
+              tables.changesBetween(tableId, from, to, through.position(), layout.definition()));
         });
   }
 
@@ -185,7 +172,7 @@ public final class Changes {
   }
 
   public ChangeWriter writer(long position) {
-    return tables.writer(tableId, position, definition);
+    return tables.writer(tableId, position, layout.definition());
   }
 
   /** A change of rows that have distinct keys, as files if it is large. */
@@ -237,10 +224,10 @@ public final class Changes {
     for (Change leaf : changes.stream().flatMap(Changes::leaves).toList()) {
       next.add(leaf);
       if (leaf instanceof Change.Files && ++runs % RUNS_MERGED_AT_ONCE == 0) {
-        next = new ArrayList<>(List.of(tables.merge(tableId, position, next, definition)));
+        next = new ArrayList<>(List.of(tables.merge(tableId, position, next, layout.definition())));
       }
     }
-    return tables.merge(tableId, position, next, definition);
+    return tables.merge(tableId, position, next, layout.definition());
   }
 
   private void endRun(Map<RowKey, Row> run, List<Change> combined, long position) {

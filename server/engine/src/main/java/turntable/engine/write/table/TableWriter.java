@@ -3,7 +3,6 @@ package turntable.engine.write.table;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,6 @@ import turntable.catalog.api.Lineage;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
-import turntable.catalog.api.TableLog;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Gate;
 import turntable.engine.write.chain.Head;
@@ -26,10 +24,8 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
 import turntable.engineapi.Tenures;
 import turntable.net.Address;
-import turntable.net.Transport;
 import turntable.sql.memory.Futures;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.StoredObject;
 import turntable.table.Snapshot;
 
 /** All that a node keeps for writing one table under one route and definition. */
@@ -62,9 +58,6 @@ public final class TableWriter {
 
   private volatile long lastUsed = System.nanoTime();
 
-  /** The position at which the catalog last told its indexes. Guarded by the monitor. */
-  private long indexesAt;
-
   private volatile int chainsLost;
   private volatile @Nullable Tenures tenures;
 
@@ -89,29 +82,6 @@ public final class TableWriter {
             ? point.join().tables().get(tableId)
             : null;
     return table != null && table.route().epoch() > epoch;
-  }
-
-  /**
-   * An index may have come or gone beside the writers, which makes no new definition. A request can
-   * be older than what this writer knows, so where they differ the catalog says.
-   */
-  void checkIndexes(Definition.Table requested, long position, Services services) {
-    if (requested.indexes().equals(changes.indexes())) {
-      return;
-    }
-    Transport.await(
-            services
-                .catalog()
-                .tableLog(tableId, Long.MAX_VALUE, position, Services.catalogDeadline())
-                .exceptionally(_ -> Optional.empty()))
-        .ifPresent(this::takeIndexes);
-  }
-
-  private synchronized void takeIndexes(TableLog log) {
-    if (log.head().definedAt() == definedAt && log.position() > indexesAt) {
-      indexesAt = log.position();
-      changes.takeIndexes(StoredObject.tableDefinition(log.definition()).indexes());
-    }
   }
 
   private synchronized void noteLostLinks() {

@@ -104,7 +104,6 @@ public final class TableWriters {
     }
     writer.touch();
     writer.ready().join();
-    writer.checkIndexes(definition, target.position(), services);
     writer.head().catchUp(Version.of(target));
     return writer;
   }

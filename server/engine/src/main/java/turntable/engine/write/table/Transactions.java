@@ -20,7 +20,6 @@ import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.rows.Version;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.LockMode;
 import turntable.engineapi.Releases;
 import turntable.engineapi.Tenures;
 import turntable.net.Address;
@@ -417,21 +416,6 @@ public final class Transactions {
         .mapToLong(held -> held.getKey().tableId())
         .distinct()
         .toArray();
-  }
-
-  /** Those that have written the table, or whose first statement on it is under way. */
-  public long[] writing(long tableId) {
-    return open.values().stream()
-        .filter(transaction ->
-            transaction.holders(writer -> writer.tableId() == tableId).entrySet().stream()
-                .anyMatch(held -> writes(held.getValue(), held.getKey().locks())))
-        .mapToLong(OpenTransaction::id)
-        .toArray();
-  }
-
-  private static boolean writes(Holder holder, Locks locks) {
-    return locks.keepsTable(holder, LockMode.ROW_EXCLUSIVE, _ -> true)
-        || (!locks.retired() && locks.keptParts(holder).isEmpty());
   }
 
   private static boolean wasHandedOver(Holder holder, TableWriter writer) {

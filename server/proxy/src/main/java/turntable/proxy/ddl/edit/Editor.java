@@ -58,7 +58,6 @@ public final class Editor {
 
   private boolean commitsAtOnce;
   private boolean onlyRenames;
-  private boolean besideWriters;
 
   public Editor(Workspace workspace) {
     this.workspace = workspace;
@@ -77,12 +76,6 @@ public final class Editor {
   /** Says that its statement changes nothing but names. */
   public void noteOnlyRenames() {
     onlyRenames = true;
-  }
-
-  /** Says whether an index that can keep no row out may come or go while others write. */
-  public Editor besideWriters(boolean may) {
-    besideWriters = may;
-    return this;
   }
 
   public Entries entries() {
@@ -415,13 +408,12 @@ public final class Editor {
 
   /** Neither a table's writer nor an older snapshot goes by the names of its keys. */
   private boolean leavesWriters(Item item, StoredObject object) {
-    if (item.kind() != Entry.Kind.TABLE || !(object instanceof StoredObject.Rel rel)) {
-      return false;
-    }
-    Definition.Table changed = (Definition.Table) rel.definition();
-    return besideWriters
-        ? item.partitioning() == null && TableChanges.onlySpeeds(item.table(), changed)
-        : onlyRenames && item.table().withoutKeyNames().equals(changed.withoutKeyNames());
+    return onlyRenames
+        && item.kind() == Entry.Kind.TABLE
+        && object instanceof StoredObject.Rel rel
+        && item.table()
+            .withoutKeyNames()
+            .equals(((Definition.Table) rel.definition()).withoutKeyNames());
   }
 
   /**

@@ -59,15 +59,6 @@ public final class TableChanges {
         changed.with(unindexed((Table) changed.definition())));
   }
 
-  /** Whether they differ only in indexes that can keep no row out, and are no candidates. */
-  static boolean onlySpeeds(Table old, Table changed) {
-    return old.withIndexes(candidates(old)).equals(changed.withIndexes(candidates(changed)));
-  }
-
-  private static List<Definition.Index> candidates(Table table) {
-    return table.indexes().stream().filter(index -> index.candidate() != null).toList();
-  }
-
   public static boolean keepsUniqueKeys(Table old, Table changed) {
     return changed.withoutKeyNames().uniqueKeys().containsAll(old.withoutKeyNames().uniqueKeys());
   }
