@@ -172,6 +172,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)
 - [The peak day in three zones](runs/three-zones.md)
+- [An upgrade under load, and stored data](runs/upgrade-under-load.md)
 - [Where the time goes](runs/where-time-goes.md)
 - [The limit of one machine](runs/one-machine-limit.md): what gives out first, and what rounds and witnesses gain.
 - [What a cold cluster spends its time on](runs/cold-starts.md)

@@ -17,6 +17,11 @@ Beside 1.5 s they took about 20 s, and beside 3 s they had still not ended after
 But a transaction that had loaded 100,000 rows committed them without the new index, and nothing asked for a build. Reads scanned until a later write, 24 s on.
 Writers and upkeep learn of an index from the new definition, so both would need another way. A unique index also needs the open writers' rows checked at their commits. It was taken out.
 
+**Second try, left out.** The commit "Let a concurrent index pass the writers that came after it" added what that lacked. The statement waits only for the writers that it met, and a table's writer asks the catalog when a request's indexes differ from its own.
+On real processes a model tester found no wrong answer. In 17 cases it passed a later writer only for a plain index, and the passed transaction could still load, flip, truncate and alter the table.
+Beside three overlapping writers, 69 flips and four killed nodes, three plain indexes were made in 4 to 9 s, and 4,145 answers were right. But an index on `lower(s)` then waited 112 s, until the writers stopped, so no drop ran under faults.
+One more index got `40001` when a node was killed, and a first run of the cases ended in `40001` on overloaded cores. It was reverted for want of that evidence, since it changes every table's writer and cures only part of the issue.
+
 **Not tried.** A longer wait would stop payments for as long as the longest job.
 
 **Test.** `YieldingTest` shows the part that is fixed. `IndexBuildTest.aConcurrentBuildEndsThoughSomeWriterIsAlwaysOpen` is expected to fail.
