@@ -176,7 +176,7 @@ public final class Adopter {
     NewTables.requireUsable(wanted.name());
     NewTables.requireFree(wanted.name(), entries);
     SourceState source = cluster.sources.look(wanted.adoption(), host);
-    LakeSnapshot snapshot = source.newest().describe(AdoptedTables.NO_SNAPSHOT, host);
+    LakeSnapshot snapshot = source.describe(AdoptedTables.NO_SNAPSHOT, host);
     SourceColumns columns = SourceColumns.of(snapshot.columns(), null);
     Report report =
         new Report(

@@ -1,6 +1,5 @@
 package turntable.adoption;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +12,6 @@ import turntable.catalog.api.Part;
 import turntable.controlapi.Adoption;
 import turntable.lake.LakeSnapshot;
 import turntable.metadata.Item;
-import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.table.AdoptedTables;
@@ -23,11 +21,12 @@ import turntable.table.format.ForeignTable;
 import turntable.table.layer.Run;
 import turntable.table.write.ForeignRunWriter;
 
-/** Brings a followed table up to its source, with one version for each snapshot. */
+/**
+ * Brings a followed table up to its source in one version. The snapshots on the way are never
+ * shown: one commit may hold several, such as an overwrite's delete and append, and not every
+ * catalog records which of them were ever current.
+ */
 record CatchUp(Cluster cluster) {
-  /** A source that commits faster than its snapshots can be described would never be reached. */
-  private static final Duration LONGEST_REPLAY = Duration.ofSeconds(20);
-
   /** About what a file of the snapshot before takes. */
   private static final int FILE_BYTES = 300;
 
@@ -72,36 +71,22 @@ record CatchUp(Cluster cluster) {
     }
     SourceState source = cluster.sources.look(adoption, memory);
     ForeignTable.Origin origin = shown.table().origin();
-    SourceState.Step newest = source.newest();
-    if (newest.origin().state() == origin.state() && source.adoption().equals(table.adoption())) {
+    if (source.origin().state() == origin.state() && source.adoption().equals(table.adoption())) {
       return new Reached(source, table, false);
     }
-    List<SourceState.Step> steps = source.stepsAfter(origin);
-    Deadline replay = Deadline.after(LONGEST_REPLAY);
-    FileName root = shown.root();
-    for (int i = 0; root != null && i < steps.size() && !replay.passed(); i++) {
-      try {
-        root = take(table.item().id(), root, source, steps.get(i), memory);
-      } catch (SqlException e) {
-        // One that has expired meanwhile, or cannot be shown, must not hide those after it.
-        if (e.state() == SqlState.SERIALIZATION_FAILURE
-            || e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-          throw e;
-        }
-      }
+    if (source.isOlderThan(origin)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the source's metadata is older than the snapshot that the table shows");
     }
-    return root == null || take(table.item().id(), root, source, newest, memory) == null
-        ? null
-        : new Reached(source, table, true);
+    return take(table.item().id(), shown.root(), source, memory)
+        ? new Reached(source, table, true)
+        : null;
   }
 
-  /** Returns the table's new root, or null if {@code base} is no longer its root. */
-  private @Nullable FileName take(
-      long tableId,
-      FileName base,
-      SourceState source,
-      SourceState.Step step,
-      DescriptionMemory.Share memory) {
+  /** False if {@code base} is no longer the table's root. */
+  private boolean take(
+      long tableId, FileName base, SourceState source, DescriptionMemory.Share memory) {
     Described described = null;
     for (int attempt = 0; attempt < Cluster.MAX_ATTEMPTS; attempt++) {
       Cluster.Table table = cluster.table(tableId);
@@ -111,40 +96,33 @@ record CatchUp(Cluster cluster) {
           || shown == null
           || shown.covered()
           || !shown.root().equals(base)) {
-        return null;
+        return false;
       }
       if (described == null) {
-        described = describe(shown.table(), source, step, memory);
+        described = describe(shown.table(), source, memory);
       }
-      FileName root = commit(table, shown.table(), source.adoption(), step.origin(), described);
-      if (root != null) {
-        return root;
+      if (commit(table, shown.table(), source, described)) {
+        return true;
       }
     }
     throw Cluster.keepsChanging();
   }
 
   private Described describe(
-      ForeignTable shown,
-      SourceState source,
-      SourceState.Step step,
-      DescriptionMemory.Share memory) {
+      ForeignTable shown, SourceState source, DescriptionMemory.Share memory) {
     memory.forget();
-    LakeSnapshot added = step.describeAppended(shown, memory);
+    LakeSnapshot added = source.describeAppended(shown, memory);
     if (added != null) {
       return new Described(added, true);
     }
     memory.reserve((long) FILE_BYTES * ForeignManifest.MAX_FILES * shown.manifests().size());
     LakeSnapshot previous = cluster.tables.snapshotOf(shown, source.recallsFacts());
-    return new Described(step.describe(previous, memory), false);
+    return new Described(source.describe(previous, memory), false);
   }
 
-  private @Nullable FileName commit(
-      Cluster.Table table,
-      ForeignTable earlier,
-      Adoption adoption,
-      ForeignTable.Origin origin,
-      Described described) {
+  private boolean commit(
+      Cluster.Table table, ForeignTable earlier, SourceState source, Described described) {
+    ForeignTable.Origin origin = source.origin();
     Item item = table.item();
     LakeSnapshot snapshot = described.snapshot();
     SourceColumns columns = SourceColumns.of(snapshot.columns(), earlier);
@@ -162,7 +140,7 @@ record CatchUp(Cluster cluster) {
                 earlier.manifests());
     AdoptedTables.Replacement rows = AdoptedTables.replacingBy(run, position);
     List<Part> parts = List.of(Cluster.replacing(table.log().head(), rows, position));
-    return cluster.commit(parts, changesOf(table, adoption, columns)) ? rows.root() : null;
+    return cluster.commit(parts, changesOf(table, source.adoption(), columns));
   }
 
   private static List<EntryChange> changesOf(

@@ -6,18 +6,12 @@ import turntable.blob.ForeignStore;
 import turntable.controlapi.Adoption;
 import turntable.lake.LakeSnapshot;
 import turntable.lake.source.FolderSource;
-import turntable.net.Trace.Step;
 import turntable.parquet.Host;
 import turntable.table.format.ForeignTable;
 
 /** One listing of a folder of Parquet files. */
 record FolderState(Adoption adoption, ForeignStore store, List<ForeignStore.Entry> files)
-    implements SourceState, SourceState.Step {
-  @Override
-  public Step newest() {
-    return this;
-  }
-
+    implements SourceState {
   @Override
   public ForeignTable.Origin origin() {
     long state =
@@ -32,8 +26,8 @@ record FolderState(Adoption adoption, ForeignStore store, List<ForeignStore.Entr
   }
 
   @Override
-  public List<Step> stepsAfter(ForeignTable.Origin shown) {
-    return List.of();
+  public boolean isOlderThan(ForeignTable.Origin shown) {
+    return false;
   }
 
   @Override

@@ -222,11 +222,11 @@ public final class Follower implements AutoCloseable {
   }
 
   private @Nullable String follow(Watch watch, SourceState source) {
-    if (source.newest().origin().equals(watch.reached)) {
+    if (source.origin().equals(watch.reached)) {
       return source.doubt();
     }
     Optional<CatchUp.Reached> reached = new CatchUp(cluster).run(watch.item.id());
-    watch.reached = reached.map(each -> each.source().newest().origin()).orElse(null);
+    watch.reached = reached.map(each -> each.source().origin()).orElse(null);
     reached.map(CatchUp.Reached::before).ifPresent(snapshots::note);
     if (reached.filter(CatchUp.Reached::moved).isPresent()) {
       watch.busyUntil = Deadline.after(BUSY_FOR);
@@ -235,7 +235,7 @@ public final class Follower implements AutoCloseable {
   }
 
   private static @Nullable String alarm(Adoption.Taken taken, SourceState source) {
-    ForeignTable.Origin now = source.newest().origin();
+    ForeignTable.Origin now = source.origin();
     if (now.state() != taken.state()) {
       return "the source has changed since the take-over, and the table does not have that change"
           + (now.snapshotId() == 0 ? "" : ": it is at snapshot " + now.snapshotId());

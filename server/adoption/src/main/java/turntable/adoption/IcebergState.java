@@ -12,12 +12,10 @@ import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 import turntable.controlapi.Adoption;
+import turntable.lake.LakeFile;
 import turntable.lake.LakeSnapshot;
 import turntable.lake.source.IcebergSource;
-import turntable.net.Trace.Step;
 import turntable.parquet.Host;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.table.format.ForeignTable;
 import turntable.table.format.StoredFacts;
 
@@ -25,43 +23,48 @@ import turntable.table.format.StoredFacts;
 record IcebergState(
     Adoption adoption, ForeignStore store, TableMetadata metadata, @Nullable String doubt)
     implements SourceState {
-  /** A snapshot, or none, in one of the table's schemas. */
-  private record At(IcebergState source, @Nullable Snapshot snapshot, int schemaId, boolean newest)
-      implements Step {
-    @Override
-    public ForeignTable.Origin origin() {
-      long id = snapshot == null ? 0 : snapshot.snapshotId();
-      return new ForeignTable.Origin(
-          source.adoption.lake(),
-          source.adoption.root(),
-          id,
-          source.stateOf(id, schemaId),
-          snapshot == null || newest
-              ? source.metadata.lastUpdatedMillis()
-              : snapshot.timestampMillis());
-    }
+  /** Each costs a few requests, so past this many it is sooner done to describe the whole table. */
+  private static final int MAX_APPENDS = 100;
 
-    @Override
-    public LakeSnapshot describe(LakeSnapshot previous, Host host) {
-      return snapshot == null || newest
-          ? source.open(host).describe(previous)
-          : source.open(host).describe(snapshot.snapshotId(), previous);
-    }
-
-    @Override
-    public @Nullable LakeSnapshot describeAppended(ForeignTable shown, Host host) {
-      Long parent = snapshot == null ? null : snapshot.parentId();
-      return snapshot == null
-              || parent == null
-              || source.stateOf(parent, schemaId) != shown.origin().state()
-          ? null
-          : source.open(host).describeAppended(snapshot.snapshotId(), schemaId, shown.nextRowId());
-    }
+  @Override
+  public ForeignTable.Origin origin() {
+    Snapshot current = metadata.currentSnapshot();
+    long id = current == null ? 0 : current.snapshotId();
+    return new ForeignTable.Origin(
+        adoption.lake(), adoption.root(), id, stateOf(id), metadata.lastUpdatedMillis());
   }
 
   @Override
-  public Step newest() {
-    return new At(this, metadata.currentSnapshot(), metadata.currentSchemaId(), true);
+  public boolean isOlderThan(ForeignTable.Origin shown) {
+    return metadata.lastUpdatedMillis() < shown.changedMillis() && descentFrom(shown).isEmpty();
+  }
+
+  @Override
+  public LakeSnapshot describe(LakeSnapshot previous, Host host) {
+    return open(host).describe(previous);
+  }
+
+  @Override
+  public @Nullable LakeSnapshot describeAppended(ForeignTable shown, Host host) {
+    List<Snapshot> descent = descentFrom(shown.origin());
+    if (descent.size() > MAX_APPENDS
+        || stateOf(shown.origin().snapshotId()) != shown.origin().state()) {
+      return null;
+    }
+    IcebergSource source = open(host);
+    List<LakeFile> files = new ArrayList<>();
+    LakeSnapshot added = null;
+    for (Snapshot snapshot : descent) {
+      long nextRowId = added == null ? shown.nextRowId() : added.nextRowId();
+      added = source.describeAppended(snapshot.snapshotId(), metadata.currentSchemaId(), nextRowId);
+      if (added == null) {
+        return null;
+      }
+      files.addAll(added.files());
+    }
+    return added == null
+        ? null
+        : new LakeSnapshot(added.id(), added.columns(), files, added.nextRowId());
   }
 
   private IcebergSource open(Host host) {
@@ -69,13 +72,13 @@ record IcebergState(
   }
 
   /** A tag, a property or an expiry changes no row, and so makes no new state. */
-  private long stateOf(long snapshotId, int schemaId) {
+  private long stateOf(long snapshotId) {
     String mapping = metadata.property(TableProperties.DEFAULT_NAME_MAPPING, "");
-    return Fingerprint.of(Stream.of(snapshotId + " " + schemaId, mapping));
+    return Fingerprint.of(Stream.of(snapshotId + " " + metadata.currentSchemaId(), mapping));
   }
 
-  @Override
-  public List<Step> stepsAfter(ForeignTable.Origin shown) {
+  /** From the shown snapshot's child to the current one. Empty unless that descends from it. */
+  private List<Snapshot> descentFrom(ForeignTable.Origin shown) {
     Snapshot current = metadata.currentSnapshot();
     List<Snapshot> line = new ArrayList<>();
     if (current != null) {
@@ -86,23 +89,7 @@ record IcebergState(
     boolean descends =
         !later.isEmpty()
             && requireNonNullElse(later.getLast().parentId(), 0L) == shown.snapshotId();
-    if (!descends && metadata.lastUpdatedMillis() < shown.changedMillis()) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the source's metadata is older than the snapshot that the table shows");
-    }
-    // After a roll-back, the line also has snapshots from before the one that is shown.
-    return later.stream()
-        .skip(1)
-        .filter(each -> descends || each.timestampMillis() > shown.changedMillis())
-        .map(this::stepTo)
-        .toList()
-        .reversed();
-  }
-
-  private Step stepTo(Snapshot snapshot) {
-    return new At(
-        this, snapshot, requireNonNullElse(snapshot.schemaId(), metadata.currentSchemaId()), false);
+    return descends ? later.reversed() : List.of();
   }
 
   @Override

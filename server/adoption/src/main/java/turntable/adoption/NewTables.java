@@ -84,7 +84,7 @@ final class NewTables {
             .tables
             .writer(id, position)
             .write(
-                source.newest().origin(),
+                source.origin(),
                 snapshot,
                 columns.ids(),
                 columns.definition().nextColumnId(),

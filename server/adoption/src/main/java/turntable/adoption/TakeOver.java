@@ -66,7 +66,7 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
     try {
       return new CatchUp(cluster)
           .run(id)
-          .map(reached -> new Begun(id, name, reached.source().newest().origin().state(), null))
+          .map(reached -> new Begun(id, name, reached.source().origin().state(), null))
           .orElse(new Begun(id, name, 0, Report.of(name, Report.Result.ALREADY)));
     } catch (RuntimeException e) {
       return new Begun(id, name, 0, Report.failed(name, e));
@@ -141,7 +141,7 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
 
   private void requireStill(Adoption adoption, long state, @Nullable String tag) {
     SourceState now = cluster.memory.during(host -> cluster.sources.look(adoption, host));
-    if (now.newest().origin().state() != state) {
+    if (now.origin().state() != state) {
       throw stillWritten();
     }
     String doubt = now.doubt();

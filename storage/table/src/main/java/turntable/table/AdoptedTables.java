@@ -35,7 +35,7 @@ public final class AdoptedTables {
   public record Shown(FileName root, ForeignTable table, boolean covered) {}
 
   /** A change that replaces all of a table's rows. */
-  public record Replacement(FileName root, long rows, byte[] change) {}
+  public record Replacement(long rows, byte[] change) {}
 
   private final FileStore store;
 
@@ -82,8 +82,6 @@ public final class AdoptedTables {
   /** For a run of the {@link #writer} with this position. */
   public static Replacement replacingBy(Run run, long position) {
     return new Replacement(
-        run.root().file(),
-        run.rows(),
-        new Edits(List.of(new Edit.Clear(), new Edit.Add(run, position))).toBytes());
+        run.rows(), new Edits(List.of(new Edit.Clear(), new Edit.Add(run, position))).toBytes());
   }
 }

@@ -179,7 +179,10 @@ final class AdoptedTablesTest {
     try (Connection open = cluster.connect()) {
       String count = "SELECT count(key) FROM live.payments";
       open.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; " + count);
-      lake.run("[table('%s').append(payments(i, i + 50)) for i in range(3000, 3250, 50)]", name);
+      for (int first = 3000; first < 3250; first += 50) {
+        lake.run("table('%s').append(payments(%d, %d))", name, first, first + 50);
+        awaitHead(name);
+      }
       lake.run("table('%s').delete('id < 1000')", name);
       awaitHead(name);
       assertThat(TextRows.of(open, count + " WHERE id >= 0")).containsExactly(List.of("3000"));
@@ -219,6 +222,25 @@ final class AdoptedTablesTest {
         name);
     awaitHead(name);
     assertThat(query("SELECT count(*) FROM live.payments")).isEqualTo("3000");
+  }
+
+  @Test
+  void aCommitOfSeveralSnapshotsIsOneVersion() throws SQLException {
+    String name = "whole.payments";
+    lake.run("create('%s', payments(0, 100))", name);
+    lake.adopt(cluster, name).checked();
+    lake.run("table('%s').overwrite(payments(1900, 2000))", name);
+    awaitHead(name);
+    lake.run(
+        "(t := table('%s').transaction(), [t.append(payments(i, i + 50)) for i in (2000, 2050)], t.commit_transaction())",
+        name);
+    awaitHead(name);
+    assertThat(lake.run("len(table('%s').snapshots())", name)).isEqualTo("5");
+    assertThat(
+            query(
+                "SELECT count(*) FROM turntable.commits WHERE table_schema = 'whole' AND operation = 'adopt'"))
+        .isEqualTo("3");
+    assertAsInDuckDb(name, QUERIES);
   }
 
   @Test
