@@ -23,12 +23,14 @@ class Session:
         self.logins = 0
         self._connection: psycopg.Connection | None = None
         self._prepared: dict[bytes, bytes] = {}
+        self._notices: list[str | None] = []
 
     def connect(self) -> bool:
         """Does nothing while it is connected, and pauses if it cannot connect."""
         if self._connection is None:
             try:
                 self._connection, self._prepared = psycopg.connect(self.login), {}
+                self._connection.add_notice_handler(lambda notice: self._notices.append(notice.message_primary))
                 self.logins += 1
             except psycopg.OperationalError:
                 time.sleep(0.1)
@@ -65,6 +67,8 @@ class Session:
         except psycopg.OperationalError:
             result = None
         entry = Entry(kind, start, now(), facts=facts)
+        if self._notices:
+            facts["notices"], self._notices = self._notices, []
         if result and result.status in (pq.ExecStatus.TUPLES_OK, pq.ExecStatus.COMMAND_OK):
             cells = [[result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)]
             facts["rows"] = [[None if cell is None else cell.decode() for cell in row] for row in cells]
