@@ -21,6 +21,8 @@ Writers and upkeep learn of an index from the new definition, so both would need
 On real processes a model tester found no wrong answer. In 17 cases it passed a later writer only for a plain index, and the passed transaction could still load, flip, truncate and alter the table.
 Beside three overlapping writers, 69 flips and four killed nodes, three plain indexes were made in 4 to 9 s, and 4,145 answers were right. But an index on `lower(s)` then waited 112 s, until the writers stopped, so no drop ran under faults.
 One more index got `40001` when a node was killed, and a first run of the cases ended in `40001` on overloaded cores. It was reverted for want of that evidence, since it changes every table's writer and cures only part of the issue.
+A later run with only plain indexes had 14 builds and 13 drops, of 1 to 12 s each, through seven kills and a pause, and no wrong answer. But 20 s after it, `EXPLAIN` did not show one of three indexes.
+That was not traced: two were on expressions, which engine B can miss, or a passed load was never indexed. Settle that before trying again.
 
 **Not tried.** A longer wait would stop payments for as long as the longest job.
 
