@@ -160,6 +160,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The figures of the first runs on many machines](runs/many-machine-figures.md)
 - [Promise checks with commits in one piece](runs/promise-checks-with-pieces.md)
 - [Runs against the promises](runs/promise-runs.md)
+- [Adopted tables, take-overs and barrier views, on record](runs/lakes-and-barriers.md)
 - [Figures after the redesign](runs/redesign-figures.md)
 - [The main job on bb3bc28b, beside 0.1.0](runs/second-release-figures.md)
 - [Where the slowest writes spend their time](runs/slow-writes.md)
