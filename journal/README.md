@@ -175,7 +175,10 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)
 - [The peak day in three zones](runs/three-zones.md)
+- [The peak day with all its rows, and a thousand nodes](runs/at-scale.md)
 - [An upgrade under load, and stored data](runs/upgrade-under-load.md)
+- [Batches, restores to a time and dead members, on record](runs/batches-backups-and-dead-members.md)
+- [The cases of fixed bugs, run again](runs/old-cases.md)
 - [Where the time goes](runs/where-time-goes.md)
 - [The limit of one machine](runs/one-machine-limit.md): what gives out first, and what rounds and witnesses gain.
 - [What a cold cluster spends its time on](runs/cold-starts.md)

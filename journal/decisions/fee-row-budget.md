@@ -75,4 +75,6 @@ In one run of a sale with ordinary features, the plain one made 3,680 a second b
 With only 30 µs for a run and no other computing, the earlier code had a p99 of 50 ms at 2,500 a second with one writer, and of 73 to 128 with two. The later code has 52, and 52 to 101, in runs of 1 s. So a faster lane alone cannot meet W5.
 One payment in a hundred is the p99, and that one waits behind a batch for each of its three rows, and then behind the others of its kind.
 
+A batch that [asks its partner ahead](groups-at-a-row.md) and has grown past eight pieces is screened before its row comes, and so loses its place. That was found by reading, and no run reached it.
+
 With a partner a piece still takes about 500 µs of the row's time in the model, where 280 are left at the target. Runs on the pieces' own threads were not tried again: in the replay, a run whose serials have shifted costs three quarters of a first one.
