@@ -108,7 +108,7 @@ public final class Head {
 
     /** Whether the table has changed only through the chain since the statement began. */
     public boolean undisturbed() {
-      return disturbancesAtStart == disturbances.get();
+      return disturbancesAtStart % 2 == 0 && disturbancesAtStart == disturbances.get();
     }
 
     /** Returns once all that was seen is committed, so that it may be shown to a client. */
@@ -137,7 +137,7 @@ public final class Head {
   private final Deque<Link> pending = new ConcurrentLinkedDeque<>();
   private final AtomicBoolean settlingSoon = new AtomicBoolean();
 
-  /** Counts the times that a row may have changed other than through the chain. */
+  /** Rises as rows may change other than through the chain, and is odd while they do. */
   private final AtomicLong disturbances = new AtomicLong();
 
   /** For each stripe of keys, the value of {@code links} once a link last wrote there. */
@@ -422,11 +422,15 @@ public final class Head {
       if (!pending.isEmpty() && chainConflictsThrough(version)) {
         endChain();
       }
-      // On both sides, so that whoever has seen both snapshots also sees a change in the count.
-      disturbances.incrementAndGet();
-      committed = newer;
-      disturbances.incrementAndGet();
+      disturb(() -> committed = newer);
     });
+  }
+
+  /** Readers take no lock, so one who has seen any part of the change must see a new count too. */
+  private void disturb(Runnable change) {
+    disturbances.incrementAndGet();
+    change.run();
+    disturbances.incrementAndGet();
   }
 
   private boolean chainConflictsThrough(Version version) {
@@ -443,14 +447,17 @@ public final class Head {
    * them.
    */
   private void endChain() {
+    // This may wait, or throw.
+    long nextChain = services.ids().next();
     Link first = pending.peek();
     if (first != null && !(first.outcome().getNow(null) instanceof Outcome.Rejected)) {
       onLostLinks.run();
     }
-    pending.clear();
-    overlay.clear();
-    chain = services.ids().next();
-    nextLink = 0;
-    disturbances.incrementAndGet();
+    disturb(() -> {
+      pending.clear();
+      overlay.clear();
+      chain = nextChain;
+      nextLink = 0;
+    });
   }
 }

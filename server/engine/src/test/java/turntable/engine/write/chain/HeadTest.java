@@ -202,6 +202,28 @@ class HeadTest {
   }
 
   @Test
+  void aLostLinksRowNeverPassesForCommittedWhileItsChainEnds() throws InterruptedException {
+    Head.Append doomed = increment(head, 1);
+    var _ = head.append(doomed);
+    Head.Sight sight = head.new Sight();
+    assertThat(head.newest(key(1))).isNotNull();
+    catalog.resolve(doomed.id(), Services.catalogDeadline()).join();
+    deliverAll();
+    Thread ending = new Thread(head::settle);
+    // The next chain's id is slow to come, as on a node that lacks processor time.
+    synchronized (services.ids()) {
+      ending.start();
+      while (ending.getState() != Thread.State.BLOCKED && ending.isAlive()) {
+        Thread.yield();
+      }
+      assertThat(!head.isPending(key(1)) && sight.undisturbed()).as("seems committed").isFalse();
+    }
+    ending.join();
+    assertThat(head.newest(key(1))).isNull();
+    assertThat(sight.undisturbed()).isFalse();
+  }
+
+  @Test
   void aStatementThatReadARowBeforeAnotherWriterChangedItIsNotBasedAfterThatChange() {
     Head.Append early = increment(head, 1);
     Head rival = newHead();
