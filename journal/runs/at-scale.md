@@ -1,6 +1,10 @@
 # The peak day with all its rows, and a thousand nodes
 
-**S5 and S1 are both missed.** No run had a wrong answer or a lost write. Each is a single run with 40,000 tables, all the rows, 9,000 connections and TLS.
+**S5 and S1 are both missed, and one run [applied a write twice](../bugs/transactions/lost-link-passes-for-committed.md).** No other had a wrong answer or a lost write.
+
+**The runs in three zones had no batches, but for the last.** We traced one transaction in 100, and learned only afterwards that a role with `turntable.trace_one_in` runs nothing in a batch. The thousand nodes had batches.
+
+Each is a single run with 40,000 tables, all the rows, 9,000 connections and TLS.
 The real driver had one connection in 16, and each generator had an HAProxy that preferred its zone. Cells are p50 / p99 in ms.
 
 The machines' traffic passes through a tunnel with one thread on each. An idle round trip took 2 ms. Their hosts withheld about an eighth of the time, and two thirds of some machines' for minutes.
@@ -108,7 +112,17 @@ At 60,000/s, for 15 minutes, the tables moved nine times. The leader's zone was 
 
 Those eight had every statement served. The payments' generator left 557,480 of its 6.4 million unserved, since waiting payments had its connections.
 After the lost zone, its clients stayed with the other zones' eight proxies. The median read took twice as long from then on, and we infer that the fee row's rate fell with it.
-FINALRUN
+
+A second run at 45,000/s, for 9 minutes, restarted every node from a1eb202dc while the tables kept moving. **It did worse.** All was served through the restart of the first zone.
+A move back to A then began while the second zone's engine nodes were being replaced. Writes queued, and the generators never caught up: 1.5 million of 25 million statements went unserved. That was not traced.
+In that overload **one write was applied twice.** So no run served every statement through a move and the faults.
+
+### With batches
+
+A last run on that cluster had no tracing, and its tables were on engine B. The hosts now withheld a fifth of the time, and two thirds of one engine machine's.
+The eight generators without payments reached 93,400/s with reads of 25 / 384, and 106,600/s with 35 / 3,738. **But the fee row was already full at 260 payments a second,** in the first step.
+We did not find out whether batches, engine B or the hosts were the cause. If it was batches, the 90,000/s above does not hold with the default settings.
+
 ## What stands in the way
 
 1. **The fee row.** S5 gives it 25 payments a second that go statement by statement. Each holds it for 9.5 trips, so at 4 ms they alone take all of it. More machines help only by shortening the round trip.
@@ -117,4 +131,4 @@ FINALRUN
 3. **Clients do not return to a zone that is back,** so one lost zone leaves a third of the proxies idle until they connect again.
 4. **The tail of these machines.** Even at the lowest rates the p99 over all generators was about 100 ms or more, and on the quietest generators 50 to 90. Quiet machines would be needed to tell the product's share.
 
-We did not grow further, since one row set the rate and most cores were idle. The three clusters cost about COST core-hours.
+We did not grow further, since one row set the rate and most cores were idle. The three clusters cost about 610 core-hours.
