@@ -179,6 +179,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Where the time goes](runs/where-time-goes.md)
 - [The limit of one machine](runs/one-machine-limit.md): what gives out first, and what rounds and witnesses gain.
 - [What a cold cluster spends its time on](runs/cold-starts.md)
+- [Final timings](runs/final-timings.md)
 
 ## Bugs
 
