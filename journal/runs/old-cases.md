@@ -8,7 +8,8 @@ No run lost data or showed a wrong row.
 | Held at once | 379 |
 | Failed, and then held on a new cluster | 6 |
 | Failed for a known limit | 2 |
-| Not run | 36 |
+| Held later, each on a new cluster of a1eb202dc | 34 |
+| Not run | 2 |
 
 Twelve more need Spark built in, and were not run either.
 
@@ -36,10 +37,4 @@ The last two failed while three or four clusters shared the cores. Neither was t
 
 ## Not run
 
-| Folder | Cases | What they try |
-| --- | --- | --- |
-| `load` | 18 | Statements and sessions that use up a node's memory, threads or disk, and a cold engine |
-| `catalog` | 5 | An empty lone member, new members, zones, many dropped tables, and writes without a controller |
-| `storage` | 5 | Removing a blob node, a cut log, a forced recovery, large definitions, and the upgrade from 0.1.0 |
-| `engines`, `operator` | 2 each | Samples and drift; the upgrade from c0b366e6 |
-| `failures`, `moving`, `schema`, `warehouse` | 1 each | Overload, a moved temporary table, an index over a domain, and `avg` on Spark |
+`spark_avg_holds_every_row` needs Spark. `cold_engine_stalls_clients` needs eight quiet cores, and shows the known issue `cold-cluster`.

@@ -10,7 +10,8 @@ So the piece committed a row that included the rejected write, which was then se
 The gap is usually a few microseconds. But the partner wakes on the same outcome as the thread that ends the chain, and ids come from a monitor, where a virtual thread may go back to the end of a long queue.
 a4f7e0ac has the same code.
 
-We found this by reading. It fits all that we know of that run, which kept no record that could prove it.
+We found this by reading. A tester then had a copy of the old build spoil one link in ten, so that the catalog rejected them. On real processes 21 of 21,098 writes were applied twice, and every client was told of success.
+With the cure none of 13,028 was, though that copy also slept inside the gap. The run on many machines kept no record that could prove that it had this cause.
 
 **Cure.** The id comes first, which also covers its throwing. The count now rises before and after the change, and a reader that began while it was odd counts as disturbed.
 
