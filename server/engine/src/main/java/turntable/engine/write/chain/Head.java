@@ -396,7 +396,12 @@ public final class Head {
       advanceTo(new Version(version.number() - 1, version.position()));
       if (version().number() < version.number()) {
         changes.committed(version, link.change());
-        committed = new Committed(changes.at(version), version);
+        if (link.chain() == chain) {
+          committed = new Committed(changes.at(version), version);
+        } else {
+          // Its chain has just ended, so readers no longer find its rows in the overlay.
+          advanceTo(version);
+        }
       }
       forget(link);
     }

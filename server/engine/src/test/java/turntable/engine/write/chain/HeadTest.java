@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,7 @@ import turntable.sql.type.SqlType;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.StoredTables;
+import turntable.table.Tables;
 
 /** The chain against the real catalog rules, with each commit let through by hand. */
 class HeadTest {
@@ -221,6 +224,39 @@ class HeadTest {
     ending.join();
     assertThat(head.newest(key(1))).isNull();
     assertThat(sight.undisturbed()).isFalse();
+  }
+
+  @Test
+  void aCommittedLinkIsNotOverwrittenWhenALaterOneEndsItsChain() {
+    AtomicReference<Runnable> meanwhile = new AtomicReference<>(() -> {});
+    Head writer = headThatPausesToTakeInALink(() -> meanwhile.getAndSet(() -> {}).run());
+    var _ = head.append(increment(head, 2));
+    var _ = writer.append(increment(writer, 1));
+    var _ = writer.append(increment(writer, 2));
+    deliverAll();
+    List<Head.Append> begun = new ArrayList<>();
+    meanwhile.set(() -> begun.add(increment(writer, 1)));
+    writer.settle();
+    assertThatThrownBy(() -> writer.append(begun.getFirst()).getNow(null))
+        .isInstanceOf(AgainException.class);
+    var _ = writer.append(increment(writer, 1));
+    deliverAll();
+    assertThat(committedValue(1)).isEqualTo(2);
+  }
+
+  private Head headThatPausesToTakeInALink(Runnable meanwhile) {
+    Tables pausing =
+        (Tables)
+            Proxy.newProxyInstance(
+                Tables.class.getClassLoader(),
+                new Class<?>[] {Tables.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("committed")) {
+                    meanwhile.run();
+                  }
+                  return method.invoke(tables, arguments);
+                });
+    return new Head(services, layout, new Changes(pausing, TABLE, layout), newest(), () -> {});
   }
 
   @Test
