@@ -15,3 +15,6 @@ We found this by reading. It fits all that we know of that run, which kept no re
 **Cure.** The id comes first, which also covers its throwing. The count now rises before and after the change, and a reader that began while it was odd counts as disturbed.
 
 **Test.** `HeadTest.aLostLinksRowNeverPassesForCommittedWhileItsChainEnds` holds the ids' monitor while a chain ends.
+
+**A like gap.** A link's rows show just before the link is listed, and `Head.drain` read the list without the lock. So it could return while a row that the partner had read was still on its way.
+That needs a statement that has lost its locks, and was never seen in a run. `drain` now takes the lock, which `HeadTest.drainingWaitsForALinkWhoseRowsAlreadyShow` checks.

@@ -328,14 +328,18 @@ public final class Head {
 
   /** Waits for the outcomes of the links sent so far, and takes them in. */
   public void drain() {
-    List.copyOf(pending).forEach(link -> link.outcome().join());
+    linksSent().forEach(link -> link.outcome().join());
     settle();
   }
 
   /** Waits for every link, even one being appended. Returns false if any may yet commit. */
   public boolean awaitOutcomes() {
-    return appending.call(() -> List.copyOf(pending)).stream()
-        .noneMatch(link -> link.outcome().join() instanceof Outcome.Unknown);
+    return linksSent().stream().noneMatch(link -> link.outcome().join() instanceof Outcome.Unknown);
+  }
+
+  /** Under the lock, since the rows of a link that is being appended show before it is listed. */
+  private List<Link> linksSent() {
+    return appending.call(() -> List.copyOf(pending));
   }
 
   /** Makes the head at least as new as a version that is known to be committed. */

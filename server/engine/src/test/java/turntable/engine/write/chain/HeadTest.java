@@ -8,13 +8,16 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import turntable.blob.MemoryStore;
@@ -224,6 +227,36 @@ class HeadTest {
     ending.join();
     assertThat(head.newest(key(1))).isNull();
     assertThat(sight.undisturbed()).isFalse();
+  }
+
+  @Test
+  void drainingWaitsForALinkWhoseRowsAlreadyShow() throws InterruptedException {
+    Head.Append doomed = increment(head, 1);
+    catalog.resolve(doomed.id(), Services.catalogDeadline()).join();
+    Thread draining = new Thread(head::drain);
+    Map<RowKey, @Nullable Row> pausing =
+        new HashMap<>(doomed.rows()) {
+          @Override
+          public void forEach(BiConsumer<? super RowKey, ? super @Nullable Row> action) {
+            super.forEach(action);
+            assertThat(head.isPending(key(1))).isTrue();
+            draining.start();
+            while (draining.getState() != Thread.State.WAITING && draining.isAlive()) {
+              Thread.yield();
+            }
+          }
+        };
+    var _ =
+        Head.appendAll(
+            List.of(new Head.Share(head, _ -> true, doomed.change(), pausing, doomed.sealer())),
+            parts ->
+                catalog.commit(
+                    new Commit(doomed.id(), parts, List.of()),
+                    List.of(doomed.locks()),
+                    Services.catalogDeadline()));
+    deliverAll();
+    draining.join();
+    assertThat(head.newest(key(1))).isNull();
   }
 
   @Test
