@@ -16,3 +16,6 @@ With the cure none of 13,028 was, though that copy also slept inside the gap. Th
 **Cure.** The id comes first, which also covers its throwing. The count now rises before and after the change, and a reader that began while it was odd counts as disturbed.
 
 **Test.** `HeadTest.aLostLinksRowNeverPassesForCommittedWhileItsChainEnds` holds the ids' monitor while a chain ends.
+
+**A like gap.** A link's rows show just before the link is listed, and `Head.drain` read the list without the lock. So it could return while a row that the partner had read was still on its way.
+That needs a statement that has lost its locks, and was never seen in a run. `drain` now takes the lock, which `HeadTest.drainingWaitsForALinkWhoseRowsAlreadyShow` checks.

@@ -4,15 +4,20 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import turntable.blob.MemoryStore;
@@ -46,6 +51,7 @@ import turntable.sql.type.SqlType;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.StoredTables;
+import turntable.table.Tables;
 
 /** The chain against the real catalog rules, with each commit let through by hand. */
 class HeadTest {
@@ -221,6 +227,69 @@ class HeadTest {
     ending.join();
     assertThat(head.newest(key(1))).isNull();
     assertThat(sight.undisturbed()).isFalse();
+  }
+
+  @Test
+  void drainingWaitsForALinkWhoseRowsAlreadyShow() throws InterruptedException {
+    Head.Append doomed = increment(head, 1);
+    catalog.resolve(doomed.id(), Services.catalogDeadline()).join();
+    Thread draining = new Thread(head::drain);
+    Map<RowKey, @Nullable Row> pausing =
+        new HashMap<>(doomed.rows()) {
+          @Override
+          public void forEach(BiConsumer<? super RowKey, ? super @Nullable Row> action) {
+            super.forEach(action);
+            assertThat(head.isPending(key(1))).isTrue();
+            draining.start();
+            while (draining.getState() != Thread.State.WAITING && draining.isAlive()) {
+              Thread.yield();
+            }
+          }
+        };
+    var _ =
+        Head.appendAll(
+            List.of(new Head.Share(head, _ -> true, doomed.change(), pausing, doomed.sealer())),
+            parts ->
+                catalog.commit(
+                    new Commit(doomed.id(), parts, List.of()),
+                    List.of(doomed.locks()),
+                    Services.catalogDeadline()));
+    deliverAll();
+    draining.join();
+    assertThat(head.newest(key(1))).isNull();
+  }
+
+  @Test
+  void aCommittedLinkIsNotOverwrittenWhenALaterOneEndsItsChain() {
+    AtomicReference<Runnable> meanwhile = new AtomicReference<>(() -> {});
+    Head writer = headThatPausesToTakeInALink(() -> meanwhile.getAndSet(() -> {}).run());
+    var _ = head.append(increment(head, 2));
+    var _ = writer.append(increment(writer, 1));
+    var _ = writer.append(increment(writer, 2));
+    deliverAll();
+    List<Head.Append> begun = new ArrayList<>();
+    meanwhile.set(() -> begun.add(increment(writer, 1)));
+    writer.settle();
+    assertThatThrownBy(() -> writer.append(begun.getFirst()).getNow(null))
+        .isInstanceOf(AgainException.class);
+    var _ = writer.append(increment(writer, 1));
+    deliverAll();
+    assertThat(committedValue(1)).isEqualTo(2);
+  }
+
+  private Head headThatPausesToTakeInALink(Runnable meanwhile) {
+    Tables pausing =
+        (Tables)
+            Proxy.newProxyInstance(
+                Tables.class.getClassLoader(),
+                new Class<?>[] {Tables.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("committed")) {
+                    meanwhile.run();
+                  }
+                  return method.invoke(tables, arguments);
+                });
+    return new Head(services, layout, new Changes(pausing, TABLE, layout), newest(), () -> {});
   }
 
   @Test
