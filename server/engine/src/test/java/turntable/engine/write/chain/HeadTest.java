@@ -217,7 +217,7 @@ class HeadTest {
     synchronized (services.ids()) {
       ending.start();
       while (ending.getState() != Thread.State.BLOCKED && ending.isAlive()) {
-        Thread.yield();
+        Thread.onSpinWait();
       }
       assertThat(!head.isPending(key(1)) && sight.undisturbed()).as("seems committed").isFalse();
     }
