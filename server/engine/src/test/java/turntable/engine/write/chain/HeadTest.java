@@ -242,7 +242,7 @@ class HeadTest {
             assertThat(head.isPending(key(1))).isTrue();
             draining.start();
             while (draining.getState() != Thread.State.WAITING && draining.isAlive()) {
-              Thread.yield();
+              Thread.onSpinWait();
             }
           }
         };
