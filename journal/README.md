@@ -174,6 +174,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Waits on five cores](runs/waits-on-five-cores.md)
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)
+- [The independent check after the last fixes](runs/final-promise-checks.md)
 - [The peak day in three zones](runs/three-zones.md)
 - [The peak day with all its rows, and a thousand nodes](runs/at-scale.md)
 - [An upgrade under load, and stored data](runs/upgrade-under-load.md)
