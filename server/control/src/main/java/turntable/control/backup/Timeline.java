@@ -44,6 +44,12 @@ public final class Timeline {
 
   private final List<BaseName> bases;
 
+  /**
+   * Whether a base has had a head, and none is left. A base that is later than every run is a first
+   * copy whose head is still to come, or never came.
+   */
+  private final boolean hasLostOwner;
+
   public Timeline(Archive archive) {
     this.archive = archive;
     archive.requireKnownFormat();
@@ -55,7 +61,13 @@ public final class Timeline {
             .toList();
     // A run writes its head before any log, so log without a head shows damage.
     String newest = runsIn(archive, Archive.HEADS, "").reduce("", (_, later) -> later);
-    List<String> headless = runsIn(archive, Archive.LOG, newest + AFTER_SLASH).limit(1).toList();
+    // Without any head, the log since the first base tells whether there ever was one.
+    Optional<String> firstBase =
+        stored.stream().map(BaseName::run).findFirst().filter(_ -> newest.isEmpty());
+    List<String> headless =
+        Stream.concat(Stream.of(newest + AFTER_SLASH), firstBase.stream())
+            .flatMap(after -> runsIn(archive, Archive.LOG, after).limit(1))
+            .toList();
     SideBySide.map(
             Stream.concat(runsIn(archive, Archive.HEADS, ""), headless.stream()).distinct(),
             run ->
@@ -63,6 +75,9 @@ public final class Timeline {
                     run, Archive.ifSound(() -> archive.read(Archive.HEADS + run, Archive.HEAD))))
         .forEach(run -> runs.put(run.getKey(), run.getValue()));
     trace();
+    hasLostOwner =
+        newestHead().isEmpty()
+            && stored.stream().anyMatch(base -> runs.ceilingKey(base.run()) != null);
     bases = stored.stream().filter(base -> indexOf(base) >= 0).toList();
   }
 
@@ -167,10 +182,7 @@ public final class Timeline {
 
   /** Refuses the backup of another cluster, which a restored one or a copy is too. */
   public void requireOwn(CatalogClient catalog) {
-    // With no base either, there is only what a run stored after the destination was emptied.
-    if (!runs.isEmpty()
-        && newestHead().isEmpty()
-        && archive.folder().list(Archive.BASES).findAny().isPresent()) {
+    if (hasLostOwner) {
       throw new IllegalStateException(
           archive + " is too damaged to tell whose backup it is; use a new destination");
     }

@@ -254,6 +254,27 @@ class ContinuousBackupTest {
     }
   }
 
+  @Test
+  void aFirstCopyThatLacksItsHeadIsNoDamageButALostHeadIs() throws Exception {
+    try (EmbeddedCluster old = new EmbeddedCluster(root.resolve("old"))) {
+      start(old);
+      run(old, "CREATE TABLE kept AS SELECT 1 AS v");
+      continuity(old).stop();
+      Files.move(destination().resolve("heads"), root.resolve("heads"));
+      assertThatThrownBy(() -> start(old)).hasMessageContaining("too damaged");
+
+      // What is left if a first copy ends after its base, beside a segment of the run before it.
+      Files.move(destination().resolve("log"), root.resolve("log"));
+      Path ofEarlierRun = destination().resolve("log/0000000000000000-0000000000000007");
+      Files.createFile(Files.createDirectories(ofEarlierRun).resolve("00000000000000ff"));
+
+      start(old);
+      try (EmbeddedCluster restored = restore(old, null)) {
+        assertThat(value(restored, "SELECT v FROM kept")).isEqualTo("1");
+      }
+    }
+  }
+
   private static Progress progress(EmbeddedCluster cluster) throws IOException {
     return new LocalCluster(cluster.directory())
         .withCatalog((transport, catalog) -> {
