@@ -38,7 +38,7 @@ public final class MemberStop {
                 + node.name()
                 + " stopped, the catalog would serve nobody, even after its start, until "
                 + missing
-                + " came back too; first start or remove "
+                + " came back too; first start, repair or remove "
                 + missing
                 + ", or insist with --force");
       }

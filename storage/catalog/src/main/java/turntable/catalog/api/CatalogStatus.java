@@ -36,11 +36,20 @@ public record CatalogStatus(
 
   /** Whether the catalog has a majority, and would have none without this member. */
   public boolean dependsOn(Address member) {
-    List<Address> counting =
-        Stream.concat(with(Health.UP).stream(), with(Health.STUCK).stream())
-            .filter(each -> !absences.isOut(each))
-            .toList();
-    return counting.contains(member) && counting.size() == members.size() / 2 + 1;
+    List<Address> counting = voters(Health.UP, Health.STUCK);
+    return counting.contains(member) && counting.size() == majority();
+  }
+
+  private int majority() {
+    return members.size() / 2 + 1;
+  }
+
+  private List<Address> voters(Health... healths) {
+    return withAny(healths).filter(each -> !absences.isOut(each)).toList();
+  }
+
+  private Stream<Address> withAny(Health... healths) {
+    return Stream.of(healths).flatMap(health -> with(health).stream());
   }
 
   public List<Address> with(Health health) {
@@ -49,24 +58,33 @@ public record CatalogStatus(
 
   /** The members that are down, and that the catalog waits for if it has no leader. */
   public List<Address> awaited() {
-    long restarted =
-        Stream.of(Health.SUSPECT, Health.LOST_DISK, Health.DOWN)
-            .flatMap(health -> with(health).stream())
-            .filter(member -> !absences.isExcused(member))
-            .count();
-    return with(Health.DOWN).stream()
-        .filter(member -> restarted > members.size() / 2 || !absences.isExcused(member))
-        .toList();
+    boolean awaitsAll = areMostRestartedWith(Stream.of());
+    return withAny(Health.DOWN).filter(each -> awaitsAll || !absences.isExcused(each)).toList();
   }
 
-  /** The members that are down, and that the catalog would wait for if this one restarted. */
+  private boolean areMostRestartedWith(Stream<Address> more) {
+    return Stream.concat(withAny(Health.SUSPECT, Health.LOST_DISK, Health.DOWN), more)
+            .distinct()
+            .filter(each -> !absences.isExcused(each))
+            .count()
+        >= majority();
+  }
+
+  /**
+   * The members that are down or stuck, and that the catalog would wait for if this one restarted.
+   */
   public List<Address> awaitedAfterRestartOf(Address member) {
-    List<Address> down = with(Health.DOWN);
-    List<Address> voters = down.stream().filter(each -> !absences.isExcused(each)).toList();
-    boolean makesMajority = !absences.isExcused(member) && voters.size() + 1 > members.size() / 2;
-    if (makesMajority && voters.size() < down.size()) {
-      return down;
+    List<Address> failing =
+        withAny(Health.DOWN, Health.STUCK).filter(each -> !each.equals(member)).toList();
+    if (!absences.isExcused(member)
+        && areMostRestartedWith(Stream.of(member))
+        && failing.stream().anyMatch(absences::isExcused)) {
+      return failing;
     }
-    return dependsOn(member) ? voters : List.of();
+    List<Address> counting = voters(Health.UP, Health.STUCK);
+    long left = voters(Health.UP).stream().filter(each -> !each.equals(member)).count();
+    return counting.contains(member) && counting.size() >= majority() && left < majority()
+        ? failing.stream().filter(each -> !absences.isExcused(each)).toList()
+        : List.of();
   }
 }

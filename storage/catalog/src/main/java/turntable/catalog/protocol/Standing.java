@@ -21,6 +21,8 @@ import turntable.net.TimeLimits;
  * @param excused those among them that a recovery would not wait for
  * @param storingVote whether its newest term or vote is still on its way to the disk
  * @param nearlyFull whether its disk is down to its reserve
+ * @param hears the other members that answer it, and are not stuck; none from a release that does
+ *     not tell
  */
 public record Standing(
     Address address,
@@ -40,7 +42,8 @@ public record Standing(
     List<Address> out,
     List<Address> excused,
     boolean storingVote,
-    boolean nearlyFull) {
+    boolean nearlyFull,
+    List<Address> hears) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,
@@ -58,6 +61,11 @@ public record Standing(
 
   public boolean isStuck() {
     return syncNanos > TimeLimits.SILENCE.toNanos();
+  }
+
+  /** Whether it could store a vote that counts. */
+  public boolean isAble() {
+    return counts() && !isStuck();
   }
 
   public boolean leads() {

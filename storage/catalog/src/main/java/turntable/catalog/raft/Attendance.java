@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Absences;
@@ -13,6 +14,8 @@ import turntable.net.Address;
 
 /**
  * Chooses whom a leader takes out of the voters, and whom it puts back. Any choice would be safe.
+ * But the fault may be the leader's own, so a member stays for as long as any other finds it sound.
+ * testing/model/cuts.pml checks that this leaves the sound members a majority of voters.
  */
 final class Attendance {
   private static final Logger LOG = LoggerFactory.getLogger(Attendance.class);
@@ -33,7 +36,13 @@ final class Attendance {
   private final int behindTicks;
   private final Map<Address, Task> tasks = new HashMap<>();
   private final Map<Address, Long> goneTicks = new HashMap<>();
+
+  /** For how long nobody has found each member sound. */
+  private final Map<Address, Long> missedTicks = new HashMap<>();
+
   private long ticks;
+  private long lastCommitIndex;
+  private boolean commitsGoOn;
 
   /** A member that is cut off could still help the others, so it is left for longer. */
   Attendance(Peers peers, Tuning tuning) {
@@ -44,12 +53,14 @@ final class Attendance {
   /** A tick of a member that does not lead. */
   void rest(List<Address> others) {
     tasks.clear();
-    countGone(others);
+    countGone(others, _ -> false);
   }
 
   void tick(List<Address> others, Replication leading, long commitIndex) {
     ticks++;
-    countGone(others);
+    countGone(others, leading::isSilent);
+    commitsGoOn = commitIndex > lastCommitIndex || leading.hasCommittedAll();
+    lastCommitIndex = commitIndex;
     tasks.keySet().retainAll(others);
     for (Address member : others) {
       Task task = tasks.computeIfAbsent(member, _ -> new Task(commitIndex, ticks, false));
@@ -59,11 +70,24 @@ final class Attendance {
     }
   }
 
-  private void countGone(List<Address> others) {
-    goneTicks.keySet().removeIf(member -> !others.contains(member) || !peers.hasEnded(member));
-    others.stream()
-        .filter(peers::hasEnded)
-        .forEach(member -> goneTicks.merge(member, 1L, Long::sum));
+  private void countGone(List<Address> others, Predicate<Address> silent) {
+    count(goneTicks, others, peers::hasEnded);
+    count(missedTicks, others, member -> !seemsSound(member, others, silent.test(member)));
+  }
+
+  private static void count(
+      Map<Address, Long> run, List<Address> others, Predicate<Address> holds) {
+    List<Address> still = others.stream().filter(holds).toList();
+    run.keySet().retainAll(still);
+    still.forEach(member -> run.merge(member, 1L, Long::sum));
+  }
+
+  /** A member whose own thread hangs still tells its standing, but is {@code silent} on appends. */
+  private boolean seemsSound(Address member, List<Address> others, boolean silent) {
+    Standing own = peers.of(member);
+    return own == null
+        ? peers.of(others).stream().anyMatch(other -> other.hears().contains(member))
+        : own.trust() == Standing.Trust.TRUSTED && !own.isStuck() && !silent;
   }
 
   /** The next step, if one is due. The last one must have been committed. */
@@ -79,11 +103,11 @@ final class Attendance {
     // Without a majority of the rest the entry could not commit, and nor could any after it.
     long voters =
         self.members().stream().filter(each -> !now.isOut(each) && isLevel(self, each)).count();
-    if (voters < Protocol.majorityOf(self.members().size())) {
+    if (!commitsGoOn || voters < Protocol.majorityOf(self.members().size())) {
       return Optional.empty();
     }
     for (Address member : self.members()) {
-      if (!now.isExcused(member) && isAway(member)) {
+      if (!now.isExcused(member) && isAway(member) && isMissedByAll(member)) {
         if (!now.isOut(member)) {
           LOG.warn("{} is down or far behind, and is taken out of the voters", member);
         }
@@ -98,6 +122,12 @@ final class Attendance {
     return task != null
         && (ticks - task.sinceTick() >= behindTicks
             || goneTicks.getOrDefault(member, 0L) >= GONE_TICKS);
+  }
+
+  /** For half of the wait, since the others' word comes late. */
+  private boolean isMissedByAll(Address member) {
+    int wait = peers.hasEnded(member) ? Math.min(GONE_TICKS, behindTicks) : behindTicks;
+    return missedTicks.getOrDefault(member, 0L) > wait / 2;
   }
 
   private boolean isLevel(Standing self, Address member) {

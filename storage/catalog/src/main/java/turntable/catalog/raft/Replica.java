@@ -75,6 +75,7 @@ public final class Replica {
   private final Proposals proposals;
   private final Succession succession;
   private final Attendance attendance;
+  private final WiderReach widerReach;
   private final DiskSpace space;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
@@ -83,6 +84,7 @@ public final class Replica {
   private int announcedTerm;
   private volatile Identity identity;
   private volatile Lag majorityLag = Lag.NONE;
+  private volatile List<Address> hears = List.of();
   private volatile boolean limping;
   private volatile BaseLogEntry logEnd;
   private volatile Group group = new Group(this, List.of());
@@ -161,6 +163,7 @@ public final class Replica {
     proposals = new Proposals(node, thread, this::review, this::sighting, this::clockMillis);
     succession = new Succession(state, thread, peers, proposals, this::resign);
     attendance = new Attendance(peers, tuning);
+    widerReach = new WiderReach(tuning);
     space = new DiskSpace(thread, disk);
   }
 
@@ -310,18 +313,14 @@ public final class Replica {
     List<Address> others = others();
     List<Standing> answering =
         kinship.among(peers.of(others), Protocol.majorityOf(members().size()));
+    hears = answering.stream().filter(each -> !each.isStuck()).map(Standing::address).toList();
     kinship.drawIfDue(standing(), answering, random);
     witnesses.shareObjections(answering);
     majorityLag = peers.lagOfQuickest(others, Protocol.majorityOf(members().size()) - 1);
     if (majorityLag.worstMillis() >= Lag.NOTICEABLE_MILLIS) {
       peers.ask(List.of(self));
     }
-    resignation
-        .due(standing(), answering, peers.lagOf(self), limping)
-        .ifPresent(why -> {
-          LOG.warn("{} {}, and makes way for a quicker leader", self, why);
-          resign(null);
-        });
+    makeWayIfDue(answering);
     if (replication != null && replication.isCurrent() && !replication.tick()) {
       LOG.warn("{} stops leading, since it does not hear from a majority", self);
       node.toFollower(state.term());
@@ -336,6 +335,22 @@ public final class Replica {
     proposals.machineIs(thread.scheduler().machineLoad());
     review();
     thread.post(this::tick, TickClock.TICK);
+  }
+
+  private void makeWayIfDue(List<Standing> answering) {
+    Replication leading = replication != null && replication.isCurrent() ? replication : null;
+    resignation
+        .due(standing(), answering, peers.lagOf(self), limping, leading)
+        .ifPresent(why -> {
+          LOG.warn("{} {}, and makes way for a quicker leader", self, why);
+          resign(null);
+        });
+    widerReach
+        .heirDue(standing(), answering)
+        .ifPresent(heir -> {
+          LOG.warn("{} makes way for {}, which reaches more members", self, heir);
+          succession.beginFor(heir);
+        });
   }
 
   private void takeAttendance(List<Address> others) {
@@ -516,7 +531,8 @@ public final class Replica {
         away.out(),
         away.excused(),
         store.isStoringVote(),
-        space.isNearlyFull());
+        space.isNearlyFull(),
+        hears);
   }
 
   /** Read after the state, it covers all that this member has shown of that as leader. */
@@ -585,7 +601,7 @@ public final class Replica {
           after.stream()
               .filter(member -> !absences.now().isOut(member))
               .map(member -> member.equals(self) ? standing() : peers.of(member))
-              .filter(each -> each != null && each.trust() == Trust.TRUSTED)
+              .filter(each -> each != null && each.trust() == Trust.TRUSTED && !each.isStuck())
               .count();
       if (servingTerm().isEmpty() || node.getStatus() != RaftNodeStatus.ACTIVE) {
         reply.complete(new Reply.Unavailable());

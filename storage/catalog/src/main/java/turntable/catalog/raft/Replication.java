@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import turntable.catalog.api.Absences;
 import turntable.catalog.protocol.Protocol;
+import turntable.catalog.store.Operation;
 import turntable.net.Address;
 
 /**
@@ -75,8 +76,28 @@ final class Replication {
   /** Whether the whole log is committed, and on this follower's disk. */
   boolean isLevel(Address follower) {
     Feed feed = feeds.get(follower);
-    long last = state.log().lastLogOrSnapshotIndex();
-    return feed != null && feed.heldIndex() == last && state.commitIndex() == last;
+    return feed != null && hasCommittedAll() && feed.heldIndex() == state.commitIndex();
+  }
+
+  boolean isSilent(Address follower) {
+    Feed feed = feeds.get(follower);
+    return feed != null && feed.silentTicks() >= TickClock.SILENCE_TICKS;
+  }
+
+  boolean hasCommittedAll() {
+    return state.commitIndex() == state.log().lastLogOrSnapshotIndex();
+  }
+
+  /** Appends an entry that changes nothing, and gives its index. */
+  long probe() {
+    long index = state.log().lastLogOrSnapshotIndex() + 1;
+    var _ = node.replicate(new Operation.Rejoin(0));
+    return index;
+  }
+
+  /** Whether a majority has the log on disk through this index, without this member. */
+  boolean isHeldByOthers(long index) {
+    return reachedByMajority(Feed::heldIndex, 0) >= index;
   }
 
   boolean hasJustConfirmed(Address follower, long index) {

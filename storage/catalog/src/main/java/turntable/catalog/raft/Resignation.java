@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
@@ -12,6 +13,8 @@ import turntable.net.Deadline;
 
 /**
  * Decides when a leader should make way, because it is much slower than a majority of the others.
+ * It cannot take its term back, and reads need a leader. So that majority must first store a new
+ * entry, since a disk that has just hung or filled still looks quick.
  */
 final class Resignation {
   /** Below this a commit is quick enough, whatever the others' disks could do. */
@@ -29,6 +32,9 @@ final class Resignation {
   private Deadline due;
   private Deadline restUntil;
 
+  /** The index of that entry, or 0. */
+  private long probe;
+
   Resignation(Scheduler scheduler) {
     this.scheduler = scheduler;
     due = scheduler.after(SLOW_FOR);
@@ -42,12 +48,21 @@ final class Resignation {
    * @param queueing of this member's calls to itself; a leader that is only busy stays, as the next
    *     would be no less so
    */
-  Optional<String> due(Standing self, List<Standing> others, Lag queueing, boolean stalls) {
-    Optional<String> reason =
-        self.leads() ? reason(self, others, queueing, stalls) : Optional.empty();
-    if (reason.isEmpty()) {
+  Optional<String> due(
+      Standing self,
+      List<Standing> others,
+      Lag queueing,
+      boolean stalls,
+      @Nullable Replication leading) {
+    Optional<String> reason = reason(self, others, queueing, stalls);
+    if (leading == null || reason.isEmpty()) {
       due = scheduler.after(SLOW_FOR);
-    } else if ((stalls || scheduler.passed(due)) && scheduler.passed(restUntil)) {
+      probe = 0;
+    } else if (probe == 0) {
+      if ((stalls || scheduler.passed(due)) && scheduler.passed(restUntil)) {
+        probe = leading.probe();
+      }
+    } else if (leading.isHeldByOthers(probe)) {
       restUntil = scheduler.after(REST);
       return reason;
     }
@@ -58,7 +73,10 @@ final class Resignation {
       Standing self, List<Standing> others, Lag queueing, boolean stalls) {
     Predicate<Predicate<Standing>> ofAMajority =
         quick ->
-            others.stream().filter(Standing::counts).filter(quick).count()
+            others.stream()
+                    .filter(other -> other.counts() && !other.nearlyFull())
+                    .filter(quick)
+                    .count()
                 >= Protocol.majorityOf(self.members().size());
     if (self.syncNanos() >= SLOW_SYNC_NANOS
         && ofAMajority.test(other -> other.syncNanos() * SLOWER_BY < self.syncNanos())) {

@@ -24,9 +24,7 @@ final class StrandedLeader {
       return false;
     }
     List<Standing> able =
-        Stream.concat(Stream.of(self), others.stream())
-            .filter(each -> each.counts() && !each.isStuck())
-            .toList();
+        Stream.concat(Stream.of(self), others.stream()).filter(Standing::isAble).toList();
     int majority = Protocol.majorityOf(self.members().size());
     return able.stream().filter(each -> each.leader() != null).count() < majority
         && able.stream().filter(each -> !each.leads()).count() >= majority;

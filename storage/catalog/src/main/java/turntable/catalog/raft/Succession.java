@@ -24,6 +24,7 @@ final class Succession {
   private final Peers peers;
   private final Proposals proposals;
   private final Consumer<Address> resignFor;
+  private List<Address> heirs = List.of();
   private CompletableFuture<Method.Nothing> ended =
       CompletableFuture.completedFuture(Method.NOTHING);
 
@@ -40,12 +41,27 @@ final class Succession {
     this.resignFor = resignFor;
   }
 
+  /** For a leader that is about to stop. */
   void begin(CompletableFuture<Method.Nothing> done) {
-    boolean othersCanGoOn = heirs().size() >= Protocol.majorityOf(state.memberCount());
-    if (state.leaderState() == null || !othersCanGoOn || !ended.isDone()) {
+    List<Address> voters =
+        peers.of(Seat.addressesOf(state.remoteMembers())).stream()
+            .filter(Standing::counts)
+            .map(Standing::address)
+            .toList();
+    begin(voters.size() >= Protocol.majorityOf(state.memberCount()) ? voters : List.of(), done);
+  }
+
+  /** For one that stays, and so votes for its heir. */
+  void beginFor(Address heir) {
+    begin(List.of(heir), new CompletableFuture<>());
+  }
+
+  private void begin(List<Address> among, CompletableFuture<Method.Nothing> done) {
+    if (state.leaderState() == null || among.isEmpty() || !ended.isDone()) {
       done.complete(Method.NOTHING);
       return;
     }
+    heirs = among;
     ended = done;
     proposals.hold(true);
     var _ = done.thenRun(() -> proposals.hold(false));
@@ -58,16 +74,9 @@ final class Succession {
       return;
     }
     if (leading != null) {
-      heirs().stream().filter(leading::isLevel).findFirst().ifPresent(resignFor);
+      heirs.stream().filter(leading::isLevel).findFirst().ifPresent(resignFor);
     } else if (state.leader() != null) {
       ended.complete(Method.NOTHING);
     }
-  }
-
-  private List<Address> heirs() {
-    return peers.of(Seat.addressesOf(state.remoteMembers())).stream()
-        .filter(Standing::counts)
-        .map(Standing::address)
-        .toList();
   }
 }

@@ -58,6 +58,7 @@ class ElectionsTest {
         List.of(),
         List.of(),
         false,
-        false);
+        false,
+        List.of());
   }
 }

@@ -8,48 +8,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import turntable.catalog.CatalogClient;
-import turntable.catalog.raft.Tuning;
-import turntable.net.Address;
-import turntable.net.Deadline;
 
 /** All times are simulated. */
-class SlowDisksTest {
+class SlowDisksTest extends CalmGroup {
   private static final Duration STEP = Duration.ofMillis(100);
-  private static final Deadline NEVER = new Deadline(Duration.ofHours(1).toNanos());
-
-  private final List<String> crashes = new ArrayList<>();
-  private World world;
-  private SimulatedNetwork network;
-  private List<SimulatedMember> members;
-  private CatalogClient client;
-
-  private void start(int size, long seed) {
-    world = new World(seed);
-    network = new SimulatedNetwork(world, 200_000);
-    List<Address> seeds = Simulation.addresses("member", size);
-    members =
-        seeds.stream()
-            .map(each -> new SimulatedMember(each, world, network, seeds, Tuning.DEFAULT, crashes))
-            .toList();
-    network.calm();
-    members.forEach(SimulatedMember::startIfDown);
-    SimulatedProcess process = new SimulatedProcess(world);
-    client =
-        CatalogClient.connect(
-            network.attach(new Address("client", 1), process), seeds, List.of(), process);
-    var _ = client.reserve(1, 1, NEVER);
-    world.runFor(Duration.ofSeconds(5));
-  }
-
-  @AfterEach
-  void nobodyCrashed() {
-    assertThat(crashes).isEmpty();
-  }
 
   @ParameterizedTest
   @CsvSource({"1,1000", "3,600", "3,1000", "3,2500", "3,40000", "5,1000", "5,40000"})
@@ -126,16 +91,31 @@ class SlowDisksTest {
     assertThat(write).isNotDone();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,600,true", "3,1000,true", "3,1400,true", "5,1000,true", "3,1000,false"})
+  void readsGoOnWhenMostDisksHangInTurn(int size, int millisApart, boolean underWrites) {
+    start(size, 1);
+    List<SimulatedMember> next = followers().subList(0, size / 2);
+    leader().slowSyncsBy(Duration.ofHours(1));
+    for (int millis = 0; millis < 5_000; millis += (int) STEP.toMillis()) {
+      if (millis == millisApart) {
+        next.forEach(each -> each.slowSyncsBy(Duration.ofHours(1)));
+      }
+      if (underWrites || millis == 0) {
+        var _ = client.reserve(1, 1, NEVER);
+      }
+      world.runFor(STEP);
+    }
+    CompletableFuture<?> read = client.readPoint(new long[0], NEVER);
+    world.runFor(STEP);
+    assertThat(read).as("%s", members).isCompleted();
+  }
+
   /** The hung one comes first. */
   private List<SimulatedMember> followersWithOneHung(int rotation) {
-    List<SimulatedMember> followers = new ArrayList<>(members);
-    followers.remove(leader());
+    List<SimulatedMember> followers = new ArrayList<>(followers());
     Collections.rotate(followers, rotation);
     followers.getFirst().slowSyncsBy(Duration.ofHours(1));
     return followers;
-  }
-
-  private SimulatedMember leader() {
-    return members.stream().filter(SimulatedMember::leads).findFirst().orElseThrow();
   }
 }
