@@ -23,7 +23,7 @@ public record Endpoint(
     String database,
     String user,
     String password,
-    Map<String, String> tls) {
+    Map<String, String> settings) {
   private static final int WORKERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 4, 24);
   private static final int ATTEMPTS = 10;
@@ -54,7 +54,17 @@ public record Endpoint(
 
   /** The same server and user at other addresses, each a host:port. */
   public Endpoint at(List<String> addresses) {
-    return new Endpoint(addresses, port, database, user, password, tls);
+    return new Endpoint(addresses, port, database, user, password, settings);
+  }
+
+  /**
+   * For the statements of Turntable's own tools. A database's owner chooses its settings, and so
+   * could have them call that role's functions, or read the past.
+   */
+  public Endpoint forOwnStatements() {
+    Map<String, String> fixed = new HashMap<>(settings);
+    fixed.put("options", "-c search_path= -c turntable.as_of=");
+    return new Endpoint(hosts, port, database, user, password, fixed);
   }
 
   public Connection connect() throws SQLException {
@@ -77,7 +87,7 @@ public record Endpoint(
             "true"));
     // A statement whose proxy's machine has died would otherwise wait for ever.
     properties.put("tcpKeepAlive", "true");
-    properties.putAll(tls);
+    properties.putAll(settings);
     properties.putAll(driverSettings);
     return DriverManager.getConnection(
         hosts.stream()

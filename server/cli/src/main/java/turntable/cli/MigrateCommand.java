@@ -67,7 +67,8 @@ final class MigrateCommand implements Callable<Integer> {
     if (action.to == null && (dryRun || !pattern.equals("*"))) {
       throw new IllegalArgumentException("--tables and --dry-run go with --to");
     }
-    Endpoint endpoint = Endpoint.fromEnvironment(where.directory().environment());
+    Endpoint endpoint =
+        Endpoint.fromEnvironment(where.directory().environment()).forOwnStatements();
     try (Connection connection = SessionWatch.connect(endpoint, endpoint.database())) {
       Progress progress = new Progress();
       Consumer<Move.Status> show =

@@ -83,7 +83,8 @@ final class SubscriptionCommand {
   }
 
   private static Connection connect(DirectoryOption where) throws IOException, SQLException {
-    Endpoint endpoint = Endpoint.fromEnvironment(where.directory().environment());
+    Endpoint endpoint =
+        Endpoint.fromEnvironment(where.directory().environment()).forOwnStatements();
     return SessionWatch.connect(endpoint, endpoint.database());
   }
 }

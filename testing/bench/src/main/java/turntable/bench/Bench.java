@@ -169,7 +169,7 @@ public final class Bench {
   }
 
   private boolean sendsRaw() {
-    return options.driverOneIn() > 1 && endpoint.tls().isEmpty();
+    return options.driverOneIn() > 1 && endpoint.settings().isEmpty();
   }
 
   private Payments openPayments() throws SQLException {
@@ -460,7 +460,7 @@ public final class Bench {
     return highest <= HIGH_RATE && !sendsRaw()
         ? 0
         : Math.min(
-            (long) Math.ceil(highest * (endpoint.tls().isEmpty() ? 1 : 2) / RATE_PER_LANE),
+            (long) Math.ceil(highest * (endpoint.settings().isEmpty() ? 1 : 2) / RATE_PER_LANE),
             Runtime.getRuntime().availableProcessors());
   }
 }

@@ -1,16 +1,22 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.function.ComparisonCast;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanningTime;
 import turntable.sql.plan.Plans;
@@ -40,29 +46,71 @@ final class Barriers {
     return new Plan.Limit(view, null, FENCE, List.of());
   }
 
-  /** Whether no row can make it fail, or reach code that a user wrote. */
+  /**
+   * Whether nothing can make it fail, or reach code that a user wrote. Even a call that reads no
+   * column is worked out only when a row needs it, so its failure would tell of that row.
+   */
   static boolean isLeakproof(Expr term) {
-    return !Exprs.any(
-        term,
-        node -> Exprs.subquery(node) != null || (node instanceof Expr.Call call && mayLeak(call)));
+    if (term instanceof Expr.Call call && !(isBuiltIn(call) && neverFails(call))) {
+      return isSteady(call) && hasValue(call);
+    }
+    return Exprs.subquery(term) == null
+        && Exprs.children(term).stream().allMatch(Barriers::isLeakproof);
   }
 
-  private static boolean mayLeak(Expr.Call call) {
-    ScalarFunction function = call.function();
-    return function.runsEveryTime()
-        || function.body() instanceof ScalarFunction.ProxyBody
-        || !(neverFails(call) || failsBeforeAnyRow(call));
+  /**
+   * A write's condition, in which a bound such as {@code $1 + 1} is worked out only for rows that
+   * are {@code visible}. Null if anything else in it could fail.
+   */
+  static @Nullable Expr guarded(Expr term, Supplier<Expr> visible) {
+    if (isLeakproof(term)) {
+      return term;
+    }
+    if (term instanceof Expr.Call call && !(isBuiltIn(call) && neverFails(call))) {
+      return isSteady(call)
+          ? new Expr.Case(
+              List.of(new Expr.When(visible.get(), call)),
+              new Expr.Constant(null, call.type()),
+              call.type())
+          : null;
+    }
+    List<Expr> operands = new ArrayList<>();
+    for (Expr operand : Exprs.children(term)) {
+      Expr safe = guarded(operand, visible);
+      if (safe == null) {
+        return null;
+      }
+      operands.add(safe);
+    }
+    return Exprs.subquery(term) == null ? Exprs.withChildren(term, operands) : null;
+  }
+
+  private static boolean isBuiltIn(Expr.Call call) {
+    return !call.function().runsEveryTime()
+        && !(call.function().body() instanceof ScalarFunction.ProxyBody);
   }
 
   /** Arithmetic is left out even on {@code numeric}, since a reader can make it overflow. */
   private static boolean neverFails(Expr.Call call) {
     ScalarFunction function = call.function();
+    if (function.name().equals("array")) {
+      return function.parameters().stream().noneMatch(SqlType::array);
+    }
     return switch (call.arguments().size()) {
       case 0 -> function.volatility() == ScalarFunction.Volatility.STABLE;
       case 1 ->
-          function.isTotal() || function.name().equals(ComparisonCast.NAME) || isPlainInstant(call);
+          function.isTotal()
+              || function.name().equals(ComparisonCast.NAME)
+              || widensToDouble(call)
+              || isPlainInstant(call);
       default -> false;
     };
+  }
+
+  private static boolean widensToDouble(Expr.Call call) {
+    return call.function().intrinsic() == ScalarFunction.Intrinsic.CONVERT
+        && call.type().equals(SqlType.FLOAT8)
+        && call.arguments().getFirst().type().kind() != TypeKind.NUMERIC;
   }
 
   /** Binding has read such a literal already, and no time zone takes it out of range. */
@@ -73,13 +121,21 @@ final class Barriers {
         && PLAIN_INSTANT.matcher(text).matches();
   }
 
-  /** Any other constant is worked out when a row needs it, so its failure would tell of the row. */
-  private static boolean failsBeforeAnyRow(Expr constant) {
+  /** Whether it is made of constants and parameters alone. */
+  private static boolean isSteady(Expr value) {
     return !Exprs.any(
-        constant,
+        value,
         node ->
             node instanceof Expr.Reference
-                || (node instanceof Expr.Call call && !PlanningTime.computes(call.function())));
+                || Exprs.subquery(node) != null
+                || (node instanceof Expr.Call call
+                    && !(isBuiltIn(call) && PlanningTime.computes(call.function()))));
+  }
+
+  /** Whether it can be worked out here and now, without an error. */
+  private static boolean hasValue(Expr value) {
+    return Exprs.rewrite(value, node -> requireNonNullElse(Folding.overConstants(node), node))
+        instanceof Expr.Constant;
   }
 
   static SqlException writeThatMayLeak(Relation barrier) {

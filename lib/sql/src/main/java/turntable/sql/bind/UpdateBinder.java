@@ -62,11 +62,10 @@ final class UpdateBinder {
       rows = JoinBinder.cross(rows, joined);
     }
     scope = level.with(rows.ranges());
-    matches = scope.filter(rows.plan(), where);
-    target.requireDiscreet(
-        where != null && matches instanceof Plan.Filter own ? own.condition() : Exprs.TRUE,
-        joins,
-        old);
+    Expr condition =
+        target.discreet(
+            where == null ? Exprs.TRUE : scope.in(Clause.WHERE).condition(where), joins, old);
+    matches = where == null ? rows.plan() : new Plan.Filter(rows.plan(), condition);
     if (lockingSubquery != null) {
       lockingSubquery.requireJoinByKey(
           matches instanceof Plan.Filter filter ? filter.condition() : Exprs.FALSE, old);

@@ -146,18 +146,24 @@ final class WriteTarget {
   }
 
   /**
-   * Refuses what could disclose a row that such a view hides. A write finds its rows in the table
-   * itself, so its conditions and joins may meet a row before the view's conditions do.
+   * The condition in a form that discloses no row that such a view hides, or a refusal. A write
+   * finds its rows in the table itself, so its conditions and joins may meet a row before the
+   * view's conditions do.
    */
-  void requireDiscreet(Expr condition, boolean joins, OldRow row) {
+  Expr discreet(Expr condition, boolean joins, OldRow row) {
     Relation barrier = barrier().orElse(null);
-    if (barrier != null
-        && (joins
-            || !Barriers.isLeakproof(condition)
-            || !requireNonNull(through).conditionsAboveBarrier(row.columns()).stream()
-                .allMatch(Barriers::isLeakproof))) {
+    if (barrier == null) {
+      return condition;
+    }
+    ViewRows view = requireNonNull(through);
+    Expr guarded =
+        Barriers.guarded(condition, () -> Exprs.and(view.over(row.columns()).conditions()));
+    if (joins
+        || guarded == null
+        || !view.conditionsAboveBarrier(row.columns()).stream().allMatch(Barriers::isLeakproof)) {
       throw Barriers.writeThatMayLeak(barrier);
     }
+    return guarded;
   }
 
   /** A test that fails the statement if the view that is written hides this row. */

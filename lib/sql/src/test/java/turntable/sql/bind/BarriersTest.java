@@ -20,7 +20,7 @@ class BarriersTest {
   @ValueSource(
       strings = {
         "id = $1",
-        "id = $1 + 1",
+        "id = ANY (ARRAY[$1::int, 2])",
         "id IN (1, 2) OR s IS NULL",
         "id > 0.5",
         "v = 'a'",
@@ -31,6 +31,14 @@ class BarriersTest {
       })
   void aComparisonReachesTheTable(String condition) {
     assertThat(passesFence(condition)).isTrue();
+    assertThat(tables.bind("DELETE FROM mine WHERE " + condition).program())
+        .isInstanceOf(Program.Write.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id = $1 + 1", "id = 1 / 0", "n = 1e100000 * 1e100000"})
+  void aBoundThatMayFailIsWorkedOutOnlyForTheViewsRows(String condition) {
+    assertThat(passesFence(condition)).isFalse();
     assertThat(tables.bind("DELETE FROM mine WHERE " + condition).program())
         .isInstanceOf(Program.Write.class);
   }

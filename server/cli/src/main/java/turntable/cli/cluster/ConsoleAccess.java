@@ -96,6 +96,7 @@ record ConsoleAccess(
       environment.put("PGDATABASE", database);
     }
     return Endpoint.fromEnvironment(environment)
+        .forOwnStatements()
         .at(proxies.stream().map(proxy -> proxy.address().host() + ":" + proxy.sqlPort()).toList());
   }
 

@@ -86,8 +86,8 @@ public final class DryRun {
     try (Statement statement = database.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT *, date_trunc('second', seen_since)::text AS since FROM turntable.evidence"
-                    + " WHERE database = current_database() ORDER BY table_schema, table_name")) {
+                "SELECT *, pg_catalog.date_trunc('second', seen_since)::pg_catalog.text AS since FROM turntable.evidence"
+                    + " WHERE database = pg_catalog.current_database() ORDER BY table_schema, table_name")) {
       while (rows.next()) {
         if (wanted.matches(nameIn(rows))) {
           String verdict =

@@ -10,6 +10,7 @@ import turntable.client.Endpoint;
 
 /** Visits every database, since a function's body can be read only from its own. */
 record EachDatabase(Endpoint endpoint, Connection first, String searchPath) {
+  /** It runs under the given path, so it must name the schema of all that it uses. */
   interface Visit {
     /** {@code prefix} goes before the names that are printed. */
     void run(Connection there, String prefix) throws SQLException;
@@ -23,7 +24,7 @@ record EachDatabase(Endpoint endpoint, Connection first, String searchPath) {
         String database = databases.getString(1);
         try (Connection there = SessionWatch.connect(endpoint, database);
             PreparedStatement set =
-                there.prepareStatement("SELECT set_config('search_path', ?, false)")) {
+                there.prepareStatement("SELECT pg_catalog.set_config('search_path', ?, false)")) {
           set.setString(1, searchPath);
           set.execute();
           visit.run(there, database.equals(first.getCatalog()) ? "" : database + ".");

@@ -127,7 +127,7 @@ final class LogCheck {
       throws SQLException {
     try (PreparedStatement set =
         connection.prepareStatement(
-            "SELECT set_config('search_path', ?, false), set_config('TimeZone', ?, false)")) {
+            "SELECT pg_catalog.set_config('search_path', ?, false), pg_catalog.set_config('TimeZone', ?, false)")) {
       set.setString(1, changed.getOrDefault(LoggedSession.SEARCH_PATH, searchPath));
       set.setString(2, changed.getOrDefault(LoggedSession.TIME_ZONE, timeZone));
       set.execute();

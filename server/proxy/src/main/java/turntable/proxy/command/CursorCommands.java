@@ -6,7 +6,9 @@ import turntable.proxy.cursor.Cursor;
 import turntable.proxy.cursor.Portal;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.execution.Answer;
+import turntable.proxy.execution.Authority;
 import turntable.proxy.execution.Call;
+import turntable.proxy.execution.Execution;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.execution.ZoneChanges;
 import turntable.proxy.plan.Refusals;
@@ -25,6 +27,7 @@ import turntable.sql.function.Functions;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
@@ -46,10 +49,11 @@ public final class CursorCommands {
   Answer execute(Statement.CursorCommand command, Prepared.Utility written, Call call) {
     return switch (command) {
       case Statement.Declare declare -> declare(declare, written, call);
-      case Statement.Fetch fetch -> fetch(fetch, call);
+      case Statement.Fetch fetch ->
+          fetch(context.portals().get(fetch.name(), "cursor"), fetch, call);
       case Statement.Close(String name) -> {
         if (name == null) {
-          context.portals().closeAll();
+          context.portals().closeNamed();
           yield Answer.done("CLOSE CURSOR ALL");
         }
         context.portals().get(name, "cursor");
@@ -73,6 +77,30 @@ public final class CursorCommands {
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     context.portals().requireFree(declare.name());
+    context
+        .portals()
+        .put(declare.name(), open(declare, written, call, new Authority.CurrentRole()));
+    return Answer.done("DECLARE CURSOR");
+  }
+
+  /** Starts a routine's last query, under no name. */
+  String pause(Prepared.Utility query, Call call, Authority authority) {
+    context.portals().requireRoom();
+    Statement.Declare declare =
+        new Statement.Declare(
+            "", false, false, false, new Sourced<>((Query) query.tree(), query.text()));
+    return context.portals().putPaused(open(declare, query, call, authority));
+  }
+
+  Answer nextOfPaused(String paused, Call call) {
+    return fetch(
+        context.portals().paused(paused),
+        new Statement.Fetch("", Statement.Direction.FORWARD, 1, false),
+        call);
+  }
+
+  private Portal open(
+      Statement.Declare declare, Prepared.Utility written, Call call, Authority authority) {
     Refusals.ofDeclare(declare);
     Planned query =
         planning.forCursor(
@@ -89,15 +117,14 @@ public final class CursorCommands {
     if (declare.binary()) {
       portal.declareBinary();
     }
+    Call lazily = portal.call(PlaceInTransaction.FOLLOWED).taking(0).on(call.snapshot());
     portal.start(() ->
         new Cursor(
-            executor.run(
-                query, portal.call(PlaceInTransaction.FOLLOWED).taking(0).on(call.snapshot())),
+            executor.run(Execution.of(query, lazily, new Execution.Whole()).as(authority)).answer(),
             scrolling(declare),
             declare.hold(),
             session));
-    context.portals().put(declare.name(), portal);
-    return Answer.done("DECLARE CURSOR");
+    return portal;
   }
 
   private static Cursor.Scrolling scrolling(Statement.Declare declare) {
@@ -121,8 +148,7 @@ public final class CursorCommands {
     return scans ? Cursor.Scrolling.WHILE_SMALL : Cursor.Scrolling.UNSUPPORTED;
   }
 
-  private Answer fetch(Statement.Fetch fetch, Call call) {
-    Portal portal = context.portals().get(fetch.name(), "cursor");
+  private Answer fetch(Portal portal, Statement.Fetch fetch, Call call) {
     if (portal.cursor(fetch.name()) == null && portal.statement() instanceof Planned write) {
       portal.start(() ->
           new Cursor(

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.StatementText;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
@@ -27,6 +28,7 @@ import turntable.proxy.planning.Planning;
 import turntable.proxy.routine.BodyReader;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
+import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.Forecast;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -89,6 +91,24 @@ final class EngineWork {
 
   /** For a routine, or for all of a relation's triggers. */
   Forecast foresee(Item code) {
+    Settings settings = session.settings();
+    Settings.State before = settings.save();
+    try {
+      // Turntable's own tools have no path, so they read a body as the database's clients would.
+      if (settings.values().searchPath().isEmpty()) {
+        settings.put(
+            Settings.SEARCH_PATH,
+            DatabaseRights.settings(entries)
+                .getOrDefault(Settings.SEARCH_PATH, Settings.USUAL_SEARCH_PATH),
+            true);
+      }
+      return read(code);
+    } finally {
+      settings.restore(before);
+    }
+  }
+
+  private Forecast read(Item code) {
     return code.kind() == Entry.Kind.ROUTINE
         ? foreseeCalls(code)
         : new Forecast(insideTriggers(code, _ -> true).toList(), gaps, entries);

@@ -14,6 +14,7 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Terms;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.call.Invocation;
@@ -55,6 +56,9 @@ final class Explanation {
   private final Executor executor;
   private final List<@Nullable Object[]> lines = new ArrayList<>();
 
+  /** Whether to leave out all that follows from the tables' rows, as some are hidden. */
+  private boolean discreet;
+
   Explanation(CommandContext context) {
     this.context = context;
     this.session = context.session();
@@ -77,6 +81,7 @@ final class Explanation {
     }
     Confirmed confirmed = executor.authorize(statement, inner.place());
     Refusals.ofExplained(confirmed.plan());
+    discreet = passesBarrier(confirmed.plan());
     describe(
         confirmed,
         executor.engines().arguments(confirmed, statement.arguments(inner.parameters())));
@@ -85,6 +90,21 @@ final class Explanation {
       measure(statement, new Call(inner.parameters(), null, inner.place()));
     }
     return Answer.of(FIELDS, lines, call, new StatementContext(session), "EXPLAIN");
+  }
+
+  private boolean passesBarrier(CachedPlan plan) {
+    BoundStatement bound = plan.bound();
+    return bound.dependencies().stream()
+            .anyMatch(each -> each.definition() instanceof Definition.View view && view.isBarrier())
+        && !bound.dependencies().stream()
+            .filter(each -> each.definition() instanceof Definition.Table)
+            .allMatch(this::mayRead);
+  }
+
+  private boolean mayRead(Relation table) {
+    Entries entries = session.transaction().entries();
+    Item item = entries.byId(table.id());
+    return item != null && session.roles().rights(entries).readsAllOf(item);
   }
 
   private void describe(Confirmed confirmed, List<@Nullable Object> arguments) {
@@ -113,7 +133,9 @@ final class Explanation {
     if (point != null) {
       add("Read point: " + point.position());
       describeTables(plan.bound(), point);
-      if (routing != null && (routing.blocker() == null || routing.engine() == Engine.A)) {
+      if (!discreet
+          && routing != null
+          && (routing.blocker() == null || routing.engine() == Engine.A)) {
         describeIndexes(plan, arguments, point);
         if (routing.engine() == Engine.B) {
           describeBatch(plan, executor.engines().invocation(arguments, List.of(), null), point);
@@ -152,7 +174,7 @@ final class Explanation {
                         + head.route().epoch()
                         + (session.transaction().past().isEntered()
                             ? ", as it was at the read point"
-                            : ", version " + head.version())));
+                            : mayRead(table) ? ", version " + head.version() : "")));
       }
     }
   }
@@ -232,14 +254,18 @@ final class Explanation {
         session
             .cancellation()
             .profiledAs(
-                profile,
+                discreet ? 0 : profile,
                 () -> {
                   try (Answer answer = executor.run(statement, call)) {
                     return answer.tag(answer.rows().count());
                   }
                 });
     double millis = (System.nanoTime() - start) / 1e6;
-    session.services().dispatcher().ranPlans(profile).forEach(this::add);
+    if (discreet) {
+      add("Steps: not shown, as a barrier view hides rows from this role");
+    } else {
+      session.services().dispatcher().ranPlans(profile).forEach(this::add);
+    }
     add("Result: " + tag);
     add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
   }

@@ -32,13 +32,17 @@ public record NamedStatements(PreparedStatements statements, Portals portals)
 
   @Override
   public Forecast foresee(Item routine, Session session, Entries entries) {
-    return new EngineWork(session, entries, false).foresee(routine);
+    return session
+        .nesting()
+        .asTrial(() -> new EngineWork(session, entries, false).foresee(routine));
   }
 
   @Override
   public Forecast foresee(
       Sourced<Statement> statement, Session session, Entries entries, boolean supposed) {
-    return new EngineWork(session, entries, supposed).foresee(statement);
+    return session
+        .nesting()
+        .asTrial(() -> new EngineWork(session, entries, supposed).foresee(statement));
   }
 
   public record Carried(

@@ -11,8 +11,10 @@ import turntable.proxy.transaction.AdvisoryLocks;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.type.Environment;
 
@@ -28,10 +30,19 @@ record PlanTrial(Session session, Entries entries) {
       AdvisoryLocks.requireEveryRowWanted(read.query());
     }
     for (Expr call : plan.sessionValues().calls()) {
-      if (call instanceof Expr.Call last && LAST_VALUES.contains(last.function().name())) {
+      if (call instanceof Expr.Call last
+          && LAST_VALUES.contains(last.function().name())
+          && !Exprs.any(call, PlanTrial::mayAct)) {
         compute(plan, call);
       }
     }
+  }
+
+  private static boolean mayAct(Expr node) {
+    return RoutineCall.isOne(node)
+        || (node instanceof Expr.Call call
+            && call.function().runsEveryTime()
+            && !LAST_VALUES.contains(call.function().name()));
   }
 
   private void compute(CachedPlan plan, Expr call) {

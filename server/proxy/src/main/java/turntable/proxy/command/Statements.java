@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.constraint.ForeignKeys;
 import turntable.proxy.cursor.Portal;
+import turntable.proxy.cursor.Portals;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.execution.Answer;
+import turntable.proxy.execution.Authority;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.piece.OnePiece;
@@ -498,8 +500,24 @@ public final class Statements {
     }
 
     @Override
-    public Runnable takeOver(String cursor) {
-      return context.portals().takeOver(cursor);
+    public String pause(Prepared.Utility query, Call call, Authority authority) {
+      return cursors().pause(query, call, authority);
+    }
+
+    @Override
+    public Answer nextOfPaused(String paused, Call call) {
+      return cursors().nextOfPaused(paused, call);
+    }
+
+    private CursorCommands cursors() {
+      transaction.countStatement();
+      planning.forgetReadPoint();
+      return new CursorCommands(context);
+    }
+
+    @Override
+    public Portals portals() {
+      return context.portals();
     }
 
     @Override

@@ -25,6 +25,7 @@ import turntable.sql.bind.Binder;
 import turntable.sql.bind.ClientText;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Query;
@@ -93,7 +94,15 @@ final class TrialWorkspace implements Workspace {
     if (query.volatility() == ScalarFunction.Volatility.VOLATILE) {
       throw SqlException.unsupported("checking a volatile value ahead of time");
     }
+    if (SessionValues.needsSession(query)) {
+      session.nesting().requireNoTrial();
+    }
     return new StatementContext(session, entries).evaluate(query);
+  }
+
+  @Override
+  public @Nullable Object valueForOldRows(BoundStatement query) {
+    return SessionValues.needsSession(query) ? null : evaluate(query);
   }
 
   @Override

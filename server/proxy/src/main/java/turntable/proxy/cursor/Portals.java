@@ -26,10 +26,28 @@ public final class Portals implements OpenCursors {
 
   private record Numbered(long number, Portal portal, long bytes) {}
 
-  private final Map<String, Numbered> byName = new HashMap<>();
+  /** A paused call may be a definer's, so it is kept apart from all that a name can reach. */
+  private record Key(String name, boolean paused) {
+    static Key named(String name) {
+      return new Key(name, false);
+    }
 
-  /** The cursors that are part of another query, and end with that. */
-  private final Set<String> inner = new HashSet<>(0);
+    static Key ofPaused(String call) {
+      return new Key(call, true);
+    }
+
+    boolean isCursor() {
+      return !paused && !name.isEmpty();
+    }
+  }
+
+  private final Map<Key, Numbered> open = new HashMap<>();
+
+  /** The paused calls that are part of another query, and end with that. */
+  private final Set<Key> inner = new HashSet<>(0);
+
+  /** The cursors of running loops, which what a loop calls must not replace. */
+  private final Set<Key> pinned = new HashSet<>(0);
 
   private final Holdings memory = new Holdings(MemoryAccount.ofHeap(), "this session's cursors");
   private long bytes;
@@ -37,10 +55,14 @@ public final class Portals implements OpenCursors {
   private long openedBeforeTransaction;
 
   public void requireFree(String name) {
-    if (byName.containsKey(name)) {
+    if (open.containsKey(Key.named(name))) {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
-    if (byName.size() >= MAX_PORTALS) {
+    requireRoom();
+  }
+
+  public void requireRoom() {
+    if (open.size() >= MAX_PORTALS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can hold at most " + MAX_PORTALS + " cursors");
@@ -54,23 +76,37 @@ public final class Portals implements OpenCursors {
       recount();
     }
     requireFree(name);
+    add(Key.named(name), portal);
+  }
+
+  /** Keeps a routine's place in its last query, and returns what stands for that. */
+  public String putPaused(Portal portal) {
+    recount();
+    String call = Long.toString(opened);
+    add(Key.ofPaused(call), portal);
+    return call;
+  }
+
+  private void add(Key key, Portal portal) {
     // The unnamed one has only the message that made it, and is replaced by the next.
-    Numbered added = new Numbered(opened++, portal, name.isEmpty() ? 0 : portal.bytes());
-    byName.put(name, added);
+    Numbered added = new Numbered(opened++, portal, key.name().isEmpty() ? 0 : portal.bytes());
+    open.put(key, added);
     bytes += added.bytes();
     memory.require(bytes);
   }
 
   /** Most turn out smaller once their rows have been seen. */
   private void recount() {
-    byName.replaceAll((name, each) ->
-        name.isEmpty() ? each : new Numbered(each.number(), each.portal(), each.portal().bytes()));
-    bytes = byName.values().stream().mapToLong(Numbered::bytes).sum();
+    open.replaceAll((key, each) ->
+        key.name().isEmpty()
+            ? each
+            : new Numbered(each.number(), each.portal(), each.portal().bytes()));
+    bytes = open.values().stream().mapToLong(Numbered::bytes).sum();
     memory.shrinkTo(bytes);
   }
 
   public @Nullable Portal find(String name) {
-    Numbered found = byName.get(name);
+    Numbered found = open.get(Key.named(name));
     return found == null ? null : found.portal();
   }
 
@@ -84,32 +120,65 @@ public final class Portals implements OpenCursors {
     return portal;
   }
 
+  public Portal paused(String call) {
+    Numbered found = open.get(Key.ofPaused(call));
+    if (found == null) {
+      throw new SqlException(SqlState.INVALID_CURSOR_NAME, "a function's query has been closed");
+    }
+    return found.portal();
+  }
+
   public void close(String name) {
-    Numbered closed = byName.remove(name);
+    closeUnpinned(Key.named(name));
+  }
+
+  public void closePaused(String call) {
+    close(Key.ofPaused(call));
+  }
+
+  private void closeUnpinned(Key key) {
+    if (pinned.contains(key)) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_STATE, "cannot drop pinned portal \"" + key.name() + '"');
+    }
+    close(key);
+  }
+
+  private void close(Key key) {
+    Numbered closed = open.remove(key);
     if (closed != null) {
-      inner.remove(name);
+      inner.remove(key);
+      pinned.remove(key);
       closed.portal().close();
       bytes -= closed.bytes();
       memory.shrinkTo(bytes);
     }
   }
 
-  /** Makes a cursor part of a running query, which closes it by the action that is returned. */
-  public Runnable takeOver(String name) {
-    inner.add(name);
-    return () -> close(name);
+  /**
+   * Makes a paused call part of a running query, which closes it by the action that is returned.
+   */
+  public Runnable takeOver(String call) {
+    inner.add(Key.ofPaused(call));
+    return () -> closePaused(call);
+  }
+
+  /** Until the action that is returned closes it, only a rollback can. */
+  public Runnable pin(String name) {
+    pinned.add(Key.named(name));
+    return () -> close(Key.named(name));
   }
 
   public List<SessionInfo.CursorInfo> list() {
-    return byName.entrySet().stream()
-        .filter(each -> !each.getKey().isEmpty() && !inner.contains(each.getKey()))
-        .map(each -> each.getValue().portal().describe(each.getKey()))
+    return open.entrySet().stream()
+        .filter(each -> each.getKey().isCursor())
+        .map(each -> each.getValue().portal().describe(each.getKey().name()))
         .toList();
   }
 
   /** A cursor that is held from an earlier transaction has all its rows, and does not count. */
   public boolean anyReads(long tableId) {
-    return byName.values().stream()
+    return open.values().stream()
         .anyMatch(each ->
             each.number() >= openedBeforeTransaction
                 && each.portal().statement() instanceof Planned query
@@ -124,24 +193,29 @@ public final class Portals implements OpenCursors {
 
   @Override
   public void closeSince(long mark) {
-    closeIf((name, each) -> each.number() >= mark && !inner.contains(name));
+    closeIf((key, each) -> each.number() >= mark && !inner.contains(key));
   }
 
   /** Whether none is open, but for an unnamed one that has given all its rows. */
   public boolean areAllFinished() {
     Portal unnamed = find("");
-    return byName.isEmpty() || (byName.size() == 1 && unnamed != null && unnamed.isFinished());
+    return open.isEmpty() || (open.size() == 1 && unnamed != null && unnamed.isFinished());
   }
 
   public long rowBytes() {
-    return byName.values().stream().mapToLong(each -> each.portal().rowBytes()).sum();
+    return open.values().stream().mapToLong(each -> each.portal().rowBytes()).sum();
   }
 
   /** Only between transactions, when none but held cursors are open. */
   public List<Portal.Carried> carry() {
-    return byName.entrySet().stream()
-        .map(each -> each.getValue().portal().carry(each.getKey()))
+    return open.entrySet().stream()
+        .map(each -> each.getValue().portal().carry(each.getKey().name()))
         .toList();
+  }
+
+  /** For CLOSE ALL. A paused call ends with its reader, and the unnamed portal may be running. */
+  public void closeNamed() {
+    open.keySet().stream().filter(Key::isCursor).toList().forEach(this::closeUnpinned);
   }
 
   public void closeAll() {
@@ -151,7 +225,7 @@ public final class Portals implements OpenCursors {
   /** The cursors that the commit must read to their ends, as their snapshots end with it. */
   public List<Portal> toHold() {
     List<Portal> held = new ArrayList<>(0);
-    for (Numbered each : byName.values()) {
+    for (Numbered each : open.values()) {
       if (each.number() >= openedBeforeTransaction && outlivesCommit(each.portal())) {
         held.add(each.portal());
       }
@@ -176,13 +250,13 @@ public final class Portals implements OpenCursors {
   }
 
   /** One that is closed may close its inner ones. */
-  private void closeIf(BiPredicate<String, Numbered> test) {
-    List<String> names = new ArrayList<>(0);
-    byName.forEach((name, each) -> {
-      if (test.test(name, each)) {
-        names.add(name);
+  private void closeIf(BiPredicate<Key, Numbered> test) {
+    List<Key> keys = new ArrayList<>(0);
+    open.forEach((key, each) -> {
+      if (test.test(key, each)) {
+        keys.add(key);
       }
     });
-    names.forEach(this::close);
+    keys.forEach(this::close);
   }
 }

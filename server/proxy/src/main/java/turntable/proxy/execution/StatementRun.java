@@ -1,5 +1,6 @@
 package turntable.proxy.execution;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Item;
@@ -142,9 +143,13 @@ final class StatementRun {
   }
 
   private Outcome runBody(Planned statement, Confirmed snapshot) {
-    return source.authority() instanceof Authority.OwnerOf(Item table)
-        ? host.asDefinerOf(table, snapshot.entries(), () -> body.run(statement, frameAt(snapshot)))
-        : body.run(statement, frameAt(snapshot));
+    Supplier<Outcome> run = () -> body.run(statement, frameAt(snapshot));
+    return switch (source.authority()) {
+      case Authority.CurrentRole _, Authority.ParsedBody _ -> run.get();
+      case Authority.Unchecked _ -> host.state().cancellation().unprofiled(run).get();
+      case Authority.OwnerOf(Item table) ->
+          host.asDefinerOf(table, snapshot.entries(), host.state().cancellation().unprofiled(run));
+    };
   }
 
   private Frame frameAt(Confirmed own) {

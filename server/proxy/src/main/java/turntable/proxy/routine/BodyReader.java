@@ -3,6 +3,7 @@ package turntable.proxy.routine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -36,6 +37,17 @@ public record BodyReader(Session session, Planning planning) {
    * For a new routine: its syntax and its variables' types, or in SQL all its names and its result.
    */
   public void check(Item item) {
+    var _ =
+        RoutineRunner.withSettings(
+            session,
+            item.routine().settings(),
+            () -> {
+              checkBody(item);
+              return true;
+            });
+  }
+
+  private void checkBody(Item item) {
     try {
       RoutineCode code = new RoutineCode(item.name(), item.routine());
       if (item.routine().types().noneMatch(PseudoType::isPolymorphic)) {
@@ -117,21 +129,29 @@ public record BodyReader(Session session, Planning planning) {
 
   private List<Forecast.Gap> read(
       RoutineCall call, Consumer<Locals> furnish, Consumer<RoutineCode.Meaning> visitor) {
-    RoutineCode code;
+    Entries entries = session.transaction().entries();
+    Item definer = call.routine().traits().securityDefiner() ? entries.byId(call.id()) : null;
     try {
-      code = new RoutineCode(call.name(), call.routine());
+      RoutineCode code = new RoutineCode(call.name(), call.routine());
+      Locals frame = frameOf(call, code);
+      furnish.accept(frame);
+      Supplier<List<Forecast.Gap>> walk =
+          () ->
+              RoutineRunner.withSettings(
+                  session,
+                  call.routine().settings(),
+                  () ->
+                      new BodyWalk(
+                              call, frame, new Meanings(session, planning, code, frame), visitor)
+                          .over(code));
+      return definer == null ? walk.get() : session.roles().asDefinerOf(definer, entries, walk);
     } catch (SqlException error) {
-      // It was restored with check_function_bodies off.
+      if (Raising.isFatal(error)) {
+        throw error;
+      }
+      // Its body may have been restored with check_function_bodies off, or a setting be refused.
       return List.of(new Forecast.Gap(call.name(), 0, error));
     }
-    Locals frame = frameOf(call, code);
-    furnish.accept(frame);
-    return RoutineRunner.withSettings(
-        session,
-        call.routine().settings(),
-        () ->
-            new BodyWalk(call, frame, new Meanings(session, planning, code, frame), visitor)
-                .over(code));
   }
 
   public RoutineCall callOf(Item item) {

@@ -2,7 +2,9 @@ package turntable.proxy.routine;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.cursor.Portals;
 import turntable.proxy.execution.Answer;
+import turntable.proxy.execution.Authority;
 import turntable.proxy.execution.Call;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
@@ -21,8 +23,12 @@ public interface Commands {
 
   Executed resolve(Statement.Execute execute);
 
-  /** Hides a cursor from the client, and returns what closes it. */
-  Runnable takeOver(String cursor);
+  /** Starts a query as a cursor that no name reaches, and returns what stands for it. */
+  String pause(Prepared.Utility query, Call call, Authority authority);
+
+  Answer nextOfPaused(String paused, Call call);
+
+  Portals portals();
 
   /** Commits, with all that was put off until then. */
   void commit();

@@ -126,6 +126,11 @@ record Cursors(RoutineRunner routines, Locals frame, SqlRunner sql) {
     return run("FETCH " + rows + " FROM " + nameOf(cursor), List.of(), List.of());
   }
 
+  /** Keeps a loop's cursor from being replaced, and returns what closes it. */
+  Runnable pin(List<String> cursor) {
+    return routines.commands.portals().pin((String) requireNonNull(frame.valueOf(cursor)));
+  }
+
   void close(List<String> cursor) {
     run("CLOSE " + nameOf(cursor), List.of(), List.of());
   }

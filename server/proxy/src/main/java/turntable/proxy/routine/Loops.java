@@ -130,6 +130,7 @@ record Loops(Locals frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   }
 
   private Turn fetching(List<List<String>> targets, boolean ahead) {
+    Runnable close = cursors.pin(List.of(CURSOR));
     return new Turn() {
       private @Nullable NestedRows rows;
       private int taken;
@@ -151,7 +152,7 @@ record Loops(Locals frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
 
       @Override
       public void end() {
-        cursors.close(List.of(CURSOR));
+        close.run();
       }
     };
   }

@@ -69,7 +69,6 @@ public final class RoutineRunner implements Nesting.Routines {
   final Deque<Interpreter> interpreters = new ArrayDeque<>(0);
 
   private final Deque<Locals> frames = new ArrayDeque<>(0);
-  private long pausedCalls;
 
   public RoutineRunner(Session session, Planning planning, Executor executor, Commands commands) {
     this.session = session;
@@ -88,14 +87,9 @@ public final class RoutineRunner implements Nesting.Routines {
     return "<unnamed portal " + session.nextCursorNumber() + ">";
   }
 
-  /** Clients see the numbers of unnamed portals, so a paused call takes none of those. */
-  String newNameOfPausedCall() {
-    return "<paused call " + ++pausedCalls + ">";
-  }
-
   @Override
   public Runnable takeOver(String cursor) {
-    return commands.takeOver(cursor);
+    return commands.portals().takeOver(cursor);
   }
 
   @Override
@@ -227,6 +221,7 @@ public final class RoutineRunner implements Nesting.Routines {
       @Nullable CallerSnapshot snapshot,
       boolean mayCommit,
       Consumer<Locals> furnish) {
+    session.nesting().requireNoTrial();
     requireStack();
     Routine routine = call.routine();
     Locals frame =
@@ -243,13 +238,15 @@ public final class RoutineRunner implements Nesting.Routines {
                 : new Interpreter(this, call, frame, sql, mayCommit && plain).run(body);
     Supplier<@Nullable Object> asDeclared =
         plain ? work : () -> asDefiner(call, () -> withSettings(session, routine.settings(), work));
+    Supplier<@Nullable Object> unwatched =
+        session.cancellation().<@Nullable Object>unprofiled(asDeclared);
     frames.push(frame);
     try {
       return session
           .transaction()
           .view()
           .<@Nullable Object>seeing(
-              Sight.ISOLATED, () -> WorkMemory.<@Nullable Object>nested(asDeclared));
+              Sight.ISOLATED, () -> WorkMemory.<@Nullable Object>nested(unwatched));
     } catch (RerunException rerun) {
       // No statement around it can start again.
       throw RetryBudget.refusal("could not serialize access: " + rerun.getMessage());

@@ -24,11 +24,7 @@ record SqlBody(RoutineRunner routines, RoutineCall call, Locals frame, SqlRunner
   private static final List<String> CURSOR = List.of("\0cursor");
 
   static void resumeIn(Locals frame, Object cursor) {
-    declareCursor(frame).value = cursor;
-  }
-
-  private static Variable declareCursor(Locals frame) {
-    return frame.declare(CURSOR.getFirst(), SqlType.REFCURSOR, false);
+    frame.declare(CURSOR.getFirst(), SqlType.REFCURSOR, false).value = cursor;
   }
 
   static String place(RoutineCall call, int statement) {
@@ -47,9 +43,7 @@ record SqlBody(RoutineRunner routines, RoutineCall call, Locals frame, SqlRunner
         boolean answers = ++number == statements.size() && returns();
         SqlRunner.Ready ready = sql.prepare(statement);
         if (answers && call.portion() == Portion.FIRST_ROWS && showsItsPace(ready)) {
-          Variable cursor = declareCursor(frame);
-          cursor.value = routines.newNameOfPausedCall();
-          cursors().open(cursor, "NO SCROLL", ready);
+          resumeIn(frame, sql.pause(ready));
           return nextRow();
         }
         last = sql.run(ready, answers && !call.routine().returnsSet() ? 1 : SqlRunner.ALL);
@@ -75,16 +69,13 @@ record SqlBody(RoutineRunner routines, RoutineCall call, Locals frame, SqlRunner
   }
 
   private Object nextRow() {
-    NestedRows row = cursors().next(CURSOR, 1);
+    String paused = (String) requireNonNull(frame.valueOf(CURSOR));
+    NestedRows row = sql.nextOfPaused(paused);
     if (row.rows().isEmpty()) {
-      cursors().close(CURSOR);
+      routines.commands.portals().closePaused(paused);
       return partial(row, null);
     }
-    return partial(row, (String) frame.valueOf(CURSOR));
-  }
-
-  private Cursors cursors() {
-    return new Cursors(routines, frame, sql);
+    return partial(row, paused);
   }
 
   private Object partial(NestedRows rows, @Nullable String cursor) {

@@ -54,7 +54,11 @@ final class SqlRunner {
       Statement tree,
       List<SqlType> types,
       List<@Nullable Object> arguments,
-      @Nullable CachedPlan plan) {}
+      @Nullable CachedPlan plan) {
+    Prepared.Utility asUtility() {
+      return new Prepared.Utility(text, tree, types);
+    }
+  }
 
   private final RoutineRunner routines;
   private final Session session;
@@ -313,21 +317,40 @@ final class SqlRunner {
   /** Runs a statement that has no plan, such as a schema change. */
   NestedRows command(Ready statement, long most) {
     Refusals.ofRoutine(statement.tree());
+    boolean asValues = statement.tree() instanceof Statement.Execute;
+    beforeCommand();
+    return rowsOf(
+        routines.commands.run(statement.asUtility(), callOf(statement.arguments(), asValues)),
+        asValues,
+        most);
+  }
+
+  /** Starts a query whose rows {@link #nextOfPaused} takes one by one. */
+  String pause(Ready query) {
+    requireVolatility(query);
+    beforeCommand();
+    return routines.commands.pause(
+        query.asUtility(), callOf(query.arguments(), false), authority());
+  }
+
+  NestedRows nextOfPaused(String paused) {
+    beforeCommand();
+    return rowsOf(routines.commands.nextOfPaused(paused, callOf(List.of(), false)), false, ALL);
+  }
+
+  private void beforeCommand() {
     RetryBudget.current().goOnToNext();
     session.nesting().beforeStatementOn(_ -> true);
     session.nesting().noteEffect();
-    boolean asValues = statement.tree() instanceof Statement.Execute;
-    try (Answer answer =
-        routines.commands.run(
-            new Prepared.Utility(statement.text(), statement.tree(), statement.types()),
-            new Call(
-                statement.arguments(),
-                List.of(true),
-                PlaceInTransaction.FOLLOWED,
-                ALL,
-                asValues,
-                snapshot,
-                null))) {
+  }
+
+  private Call callOf(List<@Nullable Object> arguments, boolean asValues) {
+    return new Call(
+        arguments, List.of(true), PlaceInTransaction.FOLLOWED, ALL, asValues, snapshot, null);
+  }
+
+  private NestedRows rowsOf(Answer answer, boolean asValues, long most) {
+    try (answer) {
       NestedRows rows = NestedRows.of(answer, asValues, most, session.host()).whole();
       String tag = answer.tag(rows.count());
       String last = tag.substring(tag.lastIndexOf(' ') + 1);

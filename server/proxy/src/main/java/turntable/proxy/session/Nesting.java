@@ -13,6 +13,8 @@ import turntable.metadata.Item;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.transaction.TriggerEvent;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Trigger;
@@ -41,6 +43,7 @@ public final class Nesting implements RoutineCall.Runner {
   private final List<long[]> used = new ArrayList<>(0);
   private @Nullable Routines runner;
   private int triggerDepth;
+  private boolean inTrial;
 
   private long calls;
   private long statements;
@@ -83,6 +86,25 @@ public final class Nesting implements RoutineCall.Runner {
 
   public boolean keepsToItsRow(Trigger trigger, Item relation) {
     return requireNonNull(runner).keepsToItsRow(trigger, relation);
+  }
+
+  /** Looks at what another role may have written, which must not run with this session's rights. */
+  public <T> T asTrial(Supplier<T> look) {
+    boolean outer = inTrial;
+    inTrial = true;
+    try {
+      return look.get();
+    } finally {
+      inTrial = outer;
+    }
+  }
+
+  public void requireNoTrial() {
+    if (inTrial) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a check cannot work out a value that needs a stored function or the session");
+    }
   }
 
   public int triggerDepth() {

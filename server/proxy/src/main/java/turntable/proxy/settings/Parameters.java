@@ -85,7 +85,7 @@ final class Parameters {
     return List.of(
         plain(
             Settings.SEARCH_PATH,
-            "\"$user\", public",
+            Settings.USUAL_SEARCH_PATH,
             NameLists::check,
             "The schemas tried for a bare name."),
         plain(Settings.ROLE, Settings.NO_ROLE, "The role whose rights count."),

@@ -25,6 +25,7 @@ import turntable.sql.type.Texts;
 /** One session's settings. Changes commit and roll back with its transactions. */
 public final class Settings {
   public static final String SEARCH_PATH = "search_path";
+  public static final String USUAL_SEARCH_PATH = "\"$user\", public";
   public static final String ROLE = "role";
   public static final String NO_ROLE = "none";
   public static final String SESSION_AUTHORIZATION = "session_authorization";

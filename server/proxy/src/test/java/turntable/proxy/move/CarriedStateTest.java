@@ -58,7 +58,8 @@ class CarriedStateTest {
             Planned.class,
             "text recipe literals query tableIds boundParameters fields written prepared described",
             "plan spare uncount resultOpen invalid callsRoutines"),
-        Arguments.of(Portals.class, "byName", "inner memory bytes opened openedBeforeTransaction"),
+        Arguments.of(
+            Portals.class, "open", "inner pinned memory bytes opened openedBeforeTransaction"),
         Arguments.of(
             Portal.class,
             "statement text cursor declaredBinary",

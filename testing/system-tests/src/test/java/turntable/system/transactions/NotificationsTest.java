@@ -121,7 +121,12 @@ class NotificationsTest {
       Endpoint here = EmbeddedCluster.shared().endpoint();
       Endpoint there =
           new Endpoint(
-              here.hosts(), here.port(), "elsewhere", here.user(), here.password(), here.tls());
+              here.hosts(),
+              here.port(),
+              "elsewhere",
+              here.user(),
+              here.password(),
+              here.settings());
       try (Client stranger = new Client(there.connect())) {
         stranger.must("NOTIFY news, 'foreign'");
       }

@@ -103,6 +103,11 @@ public interface Workspace {
   /** The one value of a query that reads no relation. */
   @Nullable Object evaluate(BoundStatement query);
 
+  /** The same for a new column's default, which a table without rows can do without. */
+  default @Nullable Object valueForOldRows(BoundStatement query) {
+    return evaluate(query);
+  }
+
   /** Whether a query over a locked table has any row. */
   boolean anyRow(Item table, String query);
 

@@ -202,11 +202,12 @@ public record NewRoutine(RoutineChange.Create create, Editor editor) {
       return;
     }
     Settings.requireChangeable(name, editor.rights()::administrator);
-    if (Settings.TRANSACTION_MODES.contains(name)
-        || name.equals(Settings.ROLE)
+    String key = Settings.keyOf(name);
+    if (Settings.TRANSACTION_MODES.contains(key)
+        || key.equals(Settings.ROLE)
         // The statement that calls it has had its place by then.
-        || Settings.keyOf(name).equals(Settings.PRIORITY)
-        || name.equals(Settings.SESSION_AUTHORIZATION)) {
+        || key.equals(Settings.PRIORITY)
+        || key.equals(Settings.SESSION_AUTHORIZATION)) {
       throw SqlException.unsupported("setting " + name + " for a function");
     }
     String prefix = Settings.displayName(name) + "=";

@@ -100,7 +100,7 @@ public final class Columns {
         && bound.volatility() == ScalarFunction.Volatility.VOLATILE) {
       constraints.rewrite(table, draft, Map.of(column.id(), expression));
     } else {
-      Object value = bound == null ? null : editor.workspace().evaluate(bound);
+      Object value = bound == null ? null : editor.workspace().valueForOldRows(bound);
       boolean mustBeEmpty = value == null && column.notNull();
       draft.put(
           column

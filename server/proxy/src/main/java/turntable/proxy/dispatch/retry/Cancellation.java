@@ -42,6 +42,11 @@ public final class Cancellation {
     return under(terms.profiledAs(id), inner);
   }
 
+  /** The same work, of which EXPLAIN ANALYZE shows nothing, as it may have another's rights. */
+  public <T extends @Nullable Object> Supplier<T> unprofiled(Supplier<T> work) {
+    return terms.profile() == 0 ? work : () -> under(terms.profiledAs(0), work);
+  }
+
   /** Runs a routine's statement, for which the session may have another time-out or new locks. */
   public <T extends @Nullable Object> T waitingAs(
       int lockTimeoutMillis, long companion, Supplier<T> inner) {
