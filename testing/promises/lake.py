@@ -10,7 +10,6 @@ import pyarrow as pa
 from pyarrow import fs
 from pyiceberg.catalog.rest import RestCatalog
 
-import one_at_a_time
 from cluster import HOST
 from record import Entry, now
 from run_state import PORTS_PER_CLUSTER, Run
@@ -39,12 +38,10 @@ class Lake:
 
     def __init__(self, run: Run) -> None:
         self.run, port = run, run.port + PORTS_PER_CLUSTER
-        self.endpoint, self.url, secret = f"http://{HOST}:{port}", f"http://{HOST}:{port + 9}", secrets.token_hex()
+        self.endpoint, self.url, secret = f"http://{HOST}:{port}", f"http://{HOST}:{port + 8}", secrets.token_hex()
         self.keys = {"TURNTABLE_LAKE_KEY_ID": "lake", "TURNTABLE_LAKE_SECRET": secret}
         os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
         self._serve(port, secret)
-        # SeaweedFS 4.18 can acknowledge two commits that race, such as an append and a tag, and keep only one.
-        run.enter_context(one_at_a_time.relay(port + 9, port + 8))
         self.s3 = fs.S3FileSystem(endpoint_override=self.endpoint, region="us-east-1", access_key="lake", secret_key=secret)
         self.catalog = RestCatalog("lake", uri=self.url, **{
             "s3.endpoint": self.endpoint, "s3.region": "us-east-1", "s3.access-key-id": "lake", "s3.secret-access-key": secret})

@@ -13,6 +13,7 @@ os.environ["PYICEBERG_HOME"] = scratch
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
+from pyarrow import fs
 from pyiceberg import types
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
@@ -49,6 +50,25 @@ def create(name, rows, partition=None, within=catalog):
         made.update_spec().add_identity(partition).commit()
     made.append(rows)
     return made.metadata_location
+
+
+def put(path, rows, server=endpoint):
+    """Makes a whole Parquet file appear at once, in S3 or below the scratch folder."""
+    if path.startswith("s3://"):
+        assert server.startswith("http://127.0.0.1:")
+        store = fs.S3FileSystem(endpoint_override=server, region="us-east-1", access_key=key_id, secret_key=secret)
+        pq.write_table(rows, path.removeprefix("s3://"), filesystem=store)
+        return path
+    path = os.path.join(scratch, path)
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    pq.write_table(rows, f"{scratch}/part")
+    os.rename(f"{scratch}/part", path)
+    return "file://" + path
+
+
+def append(name, rows, within=catalog):
+    (changed := table(name, within)).append(rows)
+    return changed.metadata_location
 
 
 def head(name):

@@ -1,7 +1,7 @@
 package turntable.adoption;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static turntable.adoption.Cluster.adoptionOf;
 
 import java.util.HashMap;
 import java.util.List;
@@ -49,12 +49,12 @@ public final class Adopter {
 
   /**
    * @param database empty for the cluster's first
-   * @param root on a shared path, the folder whose files may be read. Empty for each table's own.
+   * @param root the folder whose files may be read. Empty for each table's own.
    */
   public Adopter(Cluster cluster, String database, String root, boolean dryRun) {
     this.cluster = cluster;
     this.database = database;
-    this.root = root;
+    this.root = root.isEmpty() ? root : TableFolder.chosen(root).root();
     this.dryRun = dryRun;
     Entries all = cluster.entries();
     if (cluster.catalog.version() < Adoption.SINCE) {
@@ -72,7 +72,7 @@ public final class Adopter {
   /** A namespace becomes a schema, with dots between its levels. */
   public void adoptCatalog(LakeSettings lake, TablePattern pattern, Report.Listener listener) {
     String name = lake.name();
-    cluster.access.propose(name, lake);
+    propose(name, lake);
     List<Wanted> wanted =
         pathsIn(name, listener).stream()
             .map(path ->
@@ -119,8 +119,9 @@ public final class Adopter {
         .toList();
   }
 
-  private static Adoption adoptionOf(Item table) {
-    return requireNonNull(Adoption.of(table.rel()));
+  private void propose(String name, LakeSettings lake) {
+    cluster.access.propose(name, lake);
+    new LakeMoves(cluster).requireSameFiles(name);
   }
 
   /** {@code location} is that of an Iceberg metadata file, or of a folder. */
@@ -129,24 +130,22 @@ public final class Adopter {
     if (!LakeAccess.isInS3(location) && !location.matches("(?s)file:(//)?/(?!/).*")) {
       throw new IllegalArgumentException("the location must be s3://BUCKET/PATH or file:///PATH");
     }
-    String name = LakeSettings.nameOf(location);
-    cluster.access.propose(name, lake);
     boolean iceberg = Sources.isMetadataFile(location);
-    Adoption adoption =
-        new Adoption(
-            iceberg ? Adoption.Kind.METADATA_FILE : Adoption.Kind.FOLDER,
-            name,
-            List.of(iceberg || location.endsWith("/") ? location : location + "/"),
-            "",
-            root,
-            null);
+    Adoption.Kind kind = iceberg ? Adoption.Kind.METADATA_FILE : Adoption.Kind.FOLDER;
+    List<String> path = List.of(iceberg || location.endsWith("/") ? location : location + "/");
     Item same = entries.relation(schema, table);
     Adoption earlier =
         same == null || same.kind() != Entry.Kind.TABLE ? null : Adoption.of(same.rel());
     boolean again =
         earlier != null
-            && earlier.kind() == adoption.kind()
-            && ((iceberg && earlier.taken() == null) || earlier.path().equals(adoption.path()));
+            && earlier.kind() == kind
+            && ((iceberg && earlier.taken() == null) || earlier.path().equals(path));
+    String name =
+        earlier != null && again && LakeAccess.isAt(earlier.lake(), location)
+            ? earlier.lake()
+            : cluster.access.nameOf(location, lake.s3Endpoint());
+    propose(name, lake);
+    Adoption adoption = new Adoption(kind, name, path, "", root, null);
     adopt(
         List.of(new Wanted(new TableName(database, schema, table), adoption)),
         _ -> again ? same : null,
@@ -203,7 +202,7 @@ public final class Adopter {
         requireReadable(table.id(), asked.lake());
         cluster.access.keep(asked.lake(), cluster.records);
       }
-      new CatchUp(cluster)
+      new CatchUp(cluster, false)
           .run(
               table.id(),
               old ->
@@ -212,10 +211,17 @@ public final class Adopter {
                       asked.lake(),
                       asked.path(),
                       old.uuid(),
-                      root.isEmpty() ? old.root() : root,
+                      fits(old) ? root : old.root(),
                       null));
     }
     return Report.of(wanted.name().toString(), Report.Result.ALREADY);
+  }
+
+  /** Whether the command has a root for this table. A catalog may have some in S3, and some not. */
+  private boolean fits(Adoption table) {
+    return !root.isEmpty()
+        && (table.kind() != Adoption.Kind.CATALOG
+            || LakeAccess.isInS3(root) == LakeAccess.isInS3(table.root()));
   }
 
   private void requireReadable(long tableId, String lake) {

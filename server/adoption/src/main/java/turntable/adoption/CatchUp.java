@@ -7,9 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import turntable.blob.ForeignStore;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Part;
 import turntable.controlapi.Adoption;
+import turntable.lake.FileErrors;
+import turntable.lake.LakeFile;
 import turntable.lake.LakeSnapshot;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
@@ -25,8 +28,10 @@ import turntable.table.write.ForeignRunWriter;
  * Brings a followed table up to its source in one version. The snapshots on the way are never
  * shown: one commit may hold several, such as an overwrite's delete and append, and not every
  * catalog records which of them were ever current.
+ *
+ * @param dryRun leaves out the commit
  */
-record CatchUp(Cluster cluster) {
+record CatchUp(Cluster cluster, boolean dryRun) {
   /** About what a file of the snapshot before takes. */
   private static final int FILE_BYTES = 300;
 
@@ -71,10 +76,10 @@ record CatchUp(Cluster cluster) {
     }
     SourceState source = cluster.sources.look(adoption, memory);
     ForeignTable.Origin origin = shown.table().origin();
-    if (source.origin().state() == origin.state() && source.adoption().equals(table.adoption())) {
+    if (source.origin().state() == origin.state() && adoption.equals(table.adoption())) {
       return new Reached(source, table, false);
     }
-    if (source.isOlderThan(origin)) {
+    if (source.isOlderThan(origin) || cluster.sources.hasPassed(table.adoption(), source, memory)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the source's metadata is older than the snapshot that the table shows");
@@ -111,13 +116,27 @@ record CatchUp(Cluster cluster) {
   private Described describe(
       ForeignTable shown, SourceState source, DescriptionMemory.Share memory) {
     memory.forget();
-    LakeSnapshot added = source.describeAppended(shown, memory);
+    boolean sameRoot = shown.origin().root().equals(source.origin().root());
+    LakeSnapshot added = sameRoot ? source.describeAppended(shown, memory) : null;
     if (added != null) {
       return new Described(added, true);
     }
     memory.reserve((long) FILE_BYTES * ForeignManifest.MAX_FILES * shown.manifests().size());
     LakeSnapshot previous = cluster.tables.snapshotOf(shown, source.recallsFacts());
-    return new Described(source.describe(previous, memory), false);
+    LakeSnapshot whole = source.describe(previous, memory);
+    if (!sameRoot) {
+      requireAllowed(whole, source);
+    }
+    return new Described(whole, false);
+  }
+
+  /** The files that are known already have not been asked for under the new root. */
+  private static void requireAllowed(LakeSnapshot snapshot, SourceState source) {
+    snapshot.files().stream()
+        .flatMap(LakeFile::entries)
+        .map(ForeignStore.Entry::location)
+        .filter(location -> !source.store().allows(location))
+        .forEach(location -> FileErrors.naming(location, () -> source.store().stat(location)));
   }
 
   private boolean commit(
@@ -127,6 +146,9 @@ record CatchUp(Cluster cluster) {
     LakeSnapshot snapshot = described.snapshot();
     SourceColumns columns = SourceColumns.of(snapshot.columns(), earlier);
     columns.requireNoneNeeded(item, table.entries());
+    if (dryRun) {
+      return true;
+    }
     long position = cluster.position();
     ForeignRunWriter writer = cluster.tables.writer(item.id(), position);
     Run run =

@@ -82,6 +82,10 @@ public final class Cluster implements AutoCloseable {
     return entries.ofKind(Entry.Kind.TABLE).filter(table -> Adoption.of(table.rel()) != null);
   }
 
+  static Adoption adoptionOf(Item table) {
+    return requireNonNull(Adoption.of(table.rel()));
+  }
+
   /** Null if it has been dropped. */
   @Nullable Table table(long id) {
     ReadPoint point = Transport.await(catalog.readPoint(new long[0], TableHistory.deadline()));
@@ -92,12 +96,7 @@ public final class Cluster implements AutoCloseable {
     if (item == null || log.isEmpty()) {
       return null;
     }
-    return new Table(
-        item,
-        entries,
-        requireNonNull(Adoption.of(item.rel())),
-        log.get(),
-        tables.shownBy(log.get()));
+    return new Table(item, entries, adoptionOf(item), log.get(), tables.shownBy(log.get()));
   }
 
   /** A part that holds only if {@code head} still is the table's. */

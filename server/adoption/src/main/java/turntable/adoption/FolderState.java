@@ -1,6 +1,5 @@
 package turntable.adoption;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 import turntable.controlapi.Adoption;
@@ -10,19 +9,31 @@ import turntable.parquet.Host;
 import turntable.table.format.ForeignTable;
 
 /** One listing of a folder of Parquet files. */
-record FolderState(Adoption adoption, ForeignStore store, List<ForeignStore.Entry> files)
+record FolderState(Adoption adoption, ForeignStore store, FolderSource.Listing listing)
     implements SourceState {
   @Override
   public ForeignTable.Origin origin() {
     long state =
         Fingerprint.of(
-            files.stream().map(file -> file.location() + " " + file.size() + " " + file.version()));
+            listing.files().stream()
+                .map(file -> file.location() + " " + file.size() + " " + file.version()));
     return new ForeignTable.Origin(adoption.lake(), adoption.root(), 0, state, 0);
   }
 
   @Override
   public LakeSnapshot describe(LakeSnapshot previous, Host host) {
-    return new FolderSource(adoption.path().getFirst(), store, host).describe(files, previous);
+    return new FolderSource(folder(), store, host).describe(listing, previous);
+  }
+
+  @Override
+  public String folder() {
+    return adoption.path().getFirst();
+  }
+
+  @Override
+  public boolean awaits(ForeignStore.Entry file, Host host) {
+    return file.location().substring(folder().length() - 1).contains("/_temporary/")
+        || (listing.empty().contains(file.location()) && file.location().endsWith(".parquet"));
   }
 
   @Override

@@ -64,9 +64,6 @@ public final class Follower implements AutoCloseable {
     volatile boolean looking;
     volatile @Nullable String error;
 
-    /** What the source showed when the table was last brought up to it. */
-    volatile ForeignTable.@Nullable Origin reached;
-
     /** When the last look began that ended without an error, by {@link System#nanoTime}. */
     volatile @Nullable Long currentAt;
 
@@ -222,11 +219,10 @@ public final class Follower implements AutoCloseable {
   }
 
   private @Nullable String follow(Watch watch, SourceState source) {
-    if (source.origin().equals(watch.reached)) {
+    if (snapshots.shows(watch.item.id(), source.origin().state())) {
       return source.doubt();
     }
-    Optional<CatchUp.Reached> reached = new CatchUp(cluster).run(watch.item.id());
-    watch.reached = reached.map(each -> each.source().origin()).orElse(null);
+    Optional<CatchUp.Reached> reached = new CatchUp(cluster, false).run(watch.item.id());
     reached.map(CatchUp.Reached::before).ifPresent(snapshots::note);
     if (reached.filter(CatchUp.Reached::moved).isPresent()) {
       watch.busyUntil = Deadline.after(BUSY_FOR);

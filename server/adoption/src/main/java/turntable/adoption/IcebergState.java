@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -12,16 +13,28 @@ import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 import turntable.controlapi.Adoption;
+import turntable.lake.FileErrors;
 import turntable.lake.LakeFile;
 import turntable.lake.LakeSnapshot;
 import turntable.lake.source.IcebergSource;
+import turntable.lake.source.PendingCommits;
 import turntable.parquet.Host;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.table.format.ForeignTable;
 import turntable.table.format.StoredFacts;
 
-/** One version of an Iceberg table's metadata. */
+/**
+ * One version of an Iceberg table's metadata.
+ *
+ * @param claimsRoot whether its root is just where a catalog says that it lies, and not yet stored
+ */
 record IcebergState(
-    Adoption adoption, ForeignStore store, TableMetadata metadata, @Nullable String doubt)
+    Adoption adoption,
+    ForeignStore store,
+    TableMetadata metadata,
+    @Nullable String doubt,
+    boolean claimsRoot)
     implements SourceState {
   /** Each costs a few requests, so past this many it is sooner done to describe the whole table. */
   private static final int MAX_APPENDS = 100;
@@ -35,13 +48,67 @@ record IcebergState(
   }
 
   @Override
+  public String folder() {
+    String own = TableFolder.around(requireNonNullElse(metadata.metadataFileLocation(), ""));
+    return !own.isEmpty() && store.allows(own)
+        ? own
+        : TableFolder.ofRoot(adoption.root()).location() + "/";
+  }
+
+  @Override
+  public boolean awaits(ForeignStore.Entry file, Host host) {
+    return PendingCommits.includes(file.location(), metadata, store, host);
+  }
+
+  /** Writers' clocks differ, so an earlier time counts only if nothing shows this to be later. */
+  @Override
   public boolean isOlderThan(ForeignTable.Origin shown) {
-    return metadata.lastUpdatedMillis() < shown.changedMillis() && descentFrom(shown).isEmpty();
+    long changed = shown.changedMillis();
+    if (metadata.lastUpdatedMillis() >= changed
+        || metadata.previousFiles().stream().anyMatch(file -> file.timestampMillis() >= changed)) {
+      return false;
+    }
+    // A snapshot that became current again, by a rollback, has descendants from before that.
+    Snapshot snapshot = metadata.snapshot(shown.snapshotId());
+    return descentFrom(shown).isEmpty() || snapshot == null || snapshot.timestampMillis() < changed;
   }
 
   @Override
   public LakeSnapshot describe(LakeSnapshot previous, Host host) {
+    if (claimsRoot) {
+      requireOwnFolder();
+    }
     return open(host).describe(previous);
+  }
+
+  /** A table's writer can move it, and the catalog then keeps its metadata in the new place. */
+  private void requireOwnFolder() {
+    String own = folder();
+    String plain = TableFolder.plain(own);
+    Predicate<String> isAnothers =
+        file -> {
+          String home = TableFolder.plain(TableFolder.around(file));
+          return home.startsWith(plain) && !home.equals(plain) && file.contains("/metadata/");
+        };
+    Stream.concat(
+            metadata.previousFiles().stream()
+                .map(TableMetadata.MetadataLogEntry::file)
+                .filter(file -> !TableFolder.plain(file).startsWith(plain)),
+            FileErrors.list(
+                    own,
+                    store,
+                    file ->
+                        LaterFiles.isMetadata(file.entry().location())
+                            && isAnothers.test(file.entry().location()))
+                .stream()
+                .map(file -> file.entry().location()))
+        .findFirst()
+        .ifPresent(file -> {
+          throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "\"%s\" shows that the table has moved to \"%s\", or shares that with another; name its folder with --root"
+                  .formatted(file, own));
+        });
   }
 
   @Override

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
-import turntable.blob.SharedFolder;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
@@ -55,9 +56,11 @@ public final class LakeAccess implements ForeignStores, AutoCloseable {
 
   @Override
   public ForeignStore open(String name, String root) {
-    if (!isInS3(root)) {
-      return SharedFolder.at(root);
-    }
+    TableFolder folder = TableFolder.ofRoot(root);
+    return folder.open(() -> serviceOf(name, folder.location()));
+  }
+
+  private ForeignStore serviceOf(String name, String root) {
     Lakes.Lake lake = lake(name);
     if (lake.s3Endpoint() == null || keysOf(lake).s3() == null) {
       throw new SqlException(
@@ -119,6 +122,63 @@ public final class LakeAccess implements ForeignStores, AutoCloseable {
   private Optional<Entry> entry() {
     return Failures.translate(
         () -> Transport.await(catalog.entry(Lakes.TYPE.name(Lakes.KEY), TableHistory.deadline())));
+  }
+
+  /**
+   * The lake of a location. Those in one bucket of one server share their settings.
+   *
+   * @param endpoint may be left out if the cluster knows just one server with that bucket
+   */
+  String nameOf(String location, @Nullable String endpoint) {
+    String place = placeOf(location);
+    Map<String, Lakes.Lake> lakes = refresh().byName();
+    List<String> known =
+        lakes.keySet().stream()
+            .filter(name -> isAt(name, location))
+            .filter(name ->
+                endpoint == null
+                    ? isInS3(location)
+                    : isSame(endpoint, requireNonNull(lakes.get(name)).s3Endpoint()))
+            .sorted()
+            .toList();
+    List<String> servers =
+        known.stream()
+            .flatMap(name -> Stream.ofNullable(requireNonNull(lakes.get(name)).s3Endpoint()))
+            .distinct()
+            .toList();
+    if (endpoint == null && servers.size() > 1) {
+      throw new IllegalArgumentException(
+          "say with --s3-endpoint which server's bucket it is: " + String.join(" or ", servers));
+    }
+    if (!known.isEmpty()) {
+      return known.getFirst();
+    }
+    String name = endpoint == null ? place : place + " " + endpoint;
+    // A lake keeps its name when it moves to another server.
+    while (endpoint != null && lakes.containsKey(name)) {
+      name += "'";
+    }
+    return name;
+  }
+
+  private static String placeOf(String location) {
+    return isInS3(location) ? location.replaceFirst("(?s)s3[an]?://([^/]*).*", "s3://$1") : "file";
+  }
+
+  /** Whether a lake is of the location's bucket, on whichever server. */
+  static boolean isAt(String lake, String location) {
+    return (lake + " ").startsWith(placeOf(location) + " ");
+  }
+
+  private static boolean isSame(String endpoint, @Nullable String other) {
+    return other != null && TableFolder.plain(endpoint).equalsIgnoreCase(TableFolder.plain(other));
+  }
+
+  /** Whether the proposed settings name another S3 server than the stored ones do. */
+  boolean isMoving(String name) {
+    Lakes.Lake stored = recent().byName().get(name);
+    String endpoint = stored == null ? null : stored.s3Endpoint();
+    return endpoint != null && !isSame(endpoint, lake(name).s3Endpoint());
   }
 
   /** From now on this process uses these settings, with the stored ones for what they leave out. */

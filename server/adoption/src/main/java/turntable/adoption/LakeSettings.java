@@ -38,11 +38,4 @@ public record LakeSettings(
   String name() {
     return requireNonNull(catalog) + (warehouse == null ? "" : " " + warehouse);
   }
-
-  /** Locations in one bucket share their settings. */
-  static String nameOf(String location) {
-    return LakeAccess.isInS3(location)
-        ? location.replaceFirst("(?s)s3[an]?://([^/]*).*", "s3://$1")
-        : "file";
-  }
 }

@@ -1,11 +1,8 @@
 package turntable.adoption;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.Optional;
 import turntable.catalog.api.Catalog;
-import turntable.controlapi.Adoption;
 import turntable.metadata.Mirror;
 import turntable.table.TableHistory;
 
@@ -19,7 +16,7 @@ public final class References {
   public static Optional<String> ofBackup(Catalog catalog) {
     List<String> roots =
         Cluster.adoptedIn(new Mirror(catalog).confirmed(TableHistory.deadline()))
-            .map(table -> requireNonNull(Adoption.of(table.rel())).root())
+            .map(table -> TableFolder.ofRoot(Cluster.adoptionOf(table).root()).location())
             .distinct()
             .sorted()
             .toList();

@@ -18,6 +18,7 @@ import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -26,6 +27,8 @@ import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.auth.OAuth2Properties;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import turntable.controlapi.Lakes;
 
 /** An Iceberg REST catalog, through Iceberg's own client. It gives only metadata, and no keys. */
@@ -91,13 +94,23 @@ final class RestCatalog implements AutoCloseable {
     return operations(path).current();
   }
 
-  /** Keeps a snapshot and its files from expiring, whatever the table's own settings say. */
-  void tag(List<String> path, long snapshotId, String name) {
+  /**
+   * Keeps a snapshot and its files from expiring, whatever the table's own settings say.
+   *
+   * @param lastCheck runs as shortly before the commit as can be, and stops it by failing
+   */
+  void tag(List<String> path, long snapshotId, String name, Runnable lastCheck) {
     TableOperations table = operations(path);
+    TableMetadata base = table.current();
     SnapshotRef tag = SnapshotRef.tagBuilder(snapshotId).maxRefAgeMs(Long.MAX_VALUE).build();
-    if (!tag.equals(table.current().ref(name))) {
-      table.commit(
-          table.current(), TableMetadata.buildFrom(table.current()).setRef(name, tag).build());
+    if (!tag.equals(base.ref(name))) {
+      TableMetadata next = TableMetadata.buildFrom(base).setRef(name, tag).build();
+      // A new process takes longer to load the code that makes a request than a writer to commit.
+      UpdateTableRequestParser.toJson(
+          new UpdateTableRequest(
+              UpdateRequirements.forUpdateTable(base, next.changes()), next.changes()));
+      lastCheck.run();
+      table.commit(base, next);
     }
   }
 

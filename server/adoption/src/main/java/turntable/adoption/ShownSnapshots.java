@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.Adoption;
 import turntable.metadata.Entries;
@@ -20,7 +21,7 @@ final class ShownSnapshots {
   /** The catalog does nothing else while it answers for these. */
   private static final int TABLES_PER_READ_POINT = 250;
 
-  record Known(long tableId, long version, long definedAt, long snapshotId) {}
+  record Known(long tableId, long version, long definedAt, long snapshotId, @Nullable Long state) {}
 
   private final Cluster cluster;
   private final Map<Long, Known> known = new ConcurrentHashMap<>();
@@ -40,6 +41,13 @@ final class ShownSnapshots {
         .flatMap(Optional::stream)
         .forEach(table -> snapshots.put(table.tableId(), table.snapshotId()));
     return snapshots;
+  }
+
+  /** Whether a table shows this state of its source now, whoever has brought it there. */
+  boolean shows(long tableId, long state) {
+    return heads(List.of(tableId))
+        .flatMap(head -> shownAt(head).stream())
+        .anyMatch(table -> Long.valueOf(state).equals(table.state()));
   }
 
   private Stream<TableHead> heads(List<Long> tableIds) {
@@ -67,7 +75,13 @@ final class ShownSnapshots {
             ? taken.snapshotId()
             : shown == null ? 0 : shown.table().origin().snapshotId();
     TableHead head = table.log().head();
-    Known now = new Known(head.id(), head.version(), head.definedAt(), snapshotId);
+    Known now =
+        new Known(
+            head.id(),
+            head.version(),
+            head.definedAt(),
+            snapshotId,
+            shown == null ? null : shown.table().origin().state());
     known.put(head.id(), now);
     return now;
   }

@@ -1,6 +1,7 @@
 package turntable.adoption;
 
 import org.jspecify.annotations.Nullable;
+import turntable.blob.ForeignStore;
 import turntable.controlapi.Adoption;
 import turntable.lake.LakeSnapshot;
 import turntable.parquet.Host;
@@ -15,6 +16,15 @@ sealed interface SourceState permits IcebergState, FolderState {
   Adoption adoption();
 
   ForeignTable.Origin origin();
+
+  /** It is confined to the adoption's root. */
+  ForeignStore store();
+
+  /** Where the source's writers put their files. It ends with a slash. */
+  String folder();
+
+  /** Whether a file in that folder is part of a commit that has been begun, and not finished. */
+  boolean awaits(ForeignStore.Entry file, Host host);
 
   /** Whether this is known to be from before the state that a table shows. */
   boolean isOlderThan(ForeignTable.Origin shown);

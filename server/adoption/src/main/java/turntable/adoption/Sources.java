@@ -3,19 +3,15 @@ package turntable.adoption;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 import turntable.controlapi.Adoption;
 import turntable.controlapi.Lakes;
-import turntable.lake.FileErrors;
 import turntable.lake.source.FolderSource;
 import turntable.lake.source.IcebergSource;
 import turntable.parquet.Host;
@@ -24,14 +20,10 @@ import turntable.sql.SqlState;
 
 /** Looks at the sources of adopted tables. Any thread may use it. */
 final class Sources implements AutoCloseable {
-  /** Writers number a table's metadata files in one of two ways. */
-  private static final Pattern METADATA_FILE =
-      Pattern.compile(
-          ".*/v?(\\d{1,18})(-[^/]*)?(\\.gz)?\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
-
   private record Client(Lakes.Lake lake, RestCatalog catalog) {}
 
   private final LakeAccess access;
+  private final LaterFiles laterFiles = new LaterFiles();
   private final Map<String, Client> clients = new ConcurrentHashMap<>();
 
   Sources(LakeAccess access) {
@@ -49,37 +41,54 @@ final class Sources implements AutoCloseable {
       case CATALOG ->
           iceberg(adoption, ask(adoption.lake(), catalog -> catalog.load(adoption.path())), null);
       case METADATA_FILE -> {
-        String folder = location.substring(0, location.lastIndexOf('/') + 1);
-        ForeignStore store = access.open(adoption.lake(), folder);
-        String later = laterFile(location, folder, store);
+        String folder = TableFolder.around(location);
+        ForeignStore store = storeOfMetadata(adoption);
+        TableMetadata metadata = IcebergSource.metadataIn(location, store, host);
+        // Only a catalog knows whether such a file was committed, so it is not followed.
+        String later = laterFiles.newest(metadata, folder, store, host);
         yield iceberg(
             adoption,
-            IcebergSource.metadataIn(location, store, host),
+            metadata,
             later == null ? null : "the source has the later metadata file \"" + later + '"');
       }
       case FOLDER -> {
-        ForeignStore store = access.open(adoption.lake(), location);
-        yield new FolderState(
-            settled(adoption, "", location), store, new FolderSource(location, store, host).list());
+        Adoption settled =
+            adoption.in("", requireNonNullElse(givenRoot(adoption, location), rootAt(location)));
+        ForeignStore store = access.open(adoption.lake(), settled.root());
+        yield new FolderState(settled, store, new FolderSource(location, store, host).list());
       }
     };
   }
 
-  /** Only a catalog knows whether such a file was committed, so it is reported and not followed. */
-  private static @Nullable String laterFile(String location, String folder, ForeignStore store) {
-    long own = numberOf(location);
-    return own < 0
-        ? null
-        : FileErrors.naming(folder, () -> store.list(folder)).stream()
-            .map(ForeignStore.Entry::location)
-            .filter(other -> numberOf(other) > own)
-            .max(Comparator.comparingLong(Sources::numberOf))
-            .orElse(null);
+  /** The file may lie outside the table's root, as on a disk beside data in S3. */
+  private ForeignStore storeOfMetadata(Adoption adoption) {
+    String location = adoption.path().getFirst();
+    if (TableFolder.ofRoot(adoption.root()).isConfined()
+        && LakeAccess.isInS3(adoption.root()) == LakeAccess.isInS3(location)) {
+      ForeignStore store = access.open(adoption.lake(), adoption.root());
+      if (store.allows(TableFolder.around(location))) {
+        return store;
+      }
+    }
+    return access.open(adoption.lake(), rootAt(TableFolder.around(location)));
   }
 
-  private static long numberOf(String location) {
-    Matcher name = METADATA_FILE.matcher(location);
-    return name.matches() ? Long.parseLong(name.group(1)) : -1;
+  /** Whether the metadata file that a table shows has another in its log, and so is the later. */
+  boolean hasPassed(Adoption shown, SourceState other, Host host) {
+    if (shown.path().equals(other.adoption().path()) || !(other instanceof IcebergState state)) {
+      return false;
+    }
+    try {
+      return LaterFiles.logs(
+          IcebergSource.metadataIn(shown.path().getFirst(), storeOfMetadata(shown), host),
+          state.metadata());
+    } catch (SqlException e) {
+      // Writers delete the files that they have passed.
+      if (e.state() != SqlState.IO_ERROR) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private SourceState iceberg(Adoption asked, TableMetadata metadata, @Nullable String doubt) {
@@ -89,14 +98,37 @@ final class Sources implements AutoCloseable {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the source is now another table; drop this one, and adopt that");
     }
-    Adoption adoption = settled(asked, uuid, metadata.location());
+    String given = givenRoot(asked, metadata.location());
+    // The table's writer decides what the metadata says, so its folder is where that lies.
+    String file = metadata.metadataFileLocation();
+    String root =
+        given != null
+            ? given
+            : rootAt(file == null ? metadata.location() : TableFolder.around(file));
     return new IcebergState(
-        adoption, access.open(adoption.lake(), adoption.root()), metadata, doubt);
+        asked.in(uuid, root),
+        access.open(asked.lake(), root),
+        metadata,
+        doubt,
+        given == null && asked.kind() == Adoption.Kind.CATALOG);
   }
 
-  private static Adoption settled(Adoption asked, String uuid, String home) {
-    String root = asked.root().isEmpty() || LakeAccess.isInS3(home) ? home : asked.root();
-    return new Adoption(asked.kind(), asked.lake(), asked.path(), uuid, root, asked.taken());
+  /**
+   * Null unless the operator or an earlier look has chosen it. {@code home} is the source's word.
+   */
+  private static @Nullable String givenRoot(Adoption asked, String home) {
+    String root = asked.root();
+    if (TableFolder.ofRoot(root).isConfined()) {
+      // One command may adopt tables in S3 and on a path, and its root is for one kind.
+      boolean fits = LakeAccess.isInS3(root) == LakeAccess.isInS3(home);
+      return fits || !asked.uuid().isEmpty() ? root : null;
+    }
+    // Earlier releases stored the source's word, except for an operator's path.
+    return root.isEmpty() || root.equals(home) || LakeAccess.isInS3(root) ? null : rootAt(root);
+  }
+
+  private static String rootAt(String folder) {
+    return TableFolder.chosen(folder).root();
   }
 
   /** Iceberg's client has many kinds of failure, and each becomes one of ours. */

@@ -25,14 +25,20 @@ import turntable.table.format.ForeignTable;
  * then stand still for a while, and until its snapshot is tagged there. One commit ends the
  * following, and holds only if the table shows just that snapshot.
  *
+ * <p>Some catalogs keep only one of two commits that race. So no tag is set while a writer's files
+ * show a commit under way, and one that began in the last moment is named afterwards.
+ *
  * @param tags whether a catalog's table must be tagged
  */
 public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
   /** A writer that is still running usually shows itself within this time. */
   private static final Duration QUIET = Duration.ofSeconds(3);
 
-  /** {@code state} is the source's, unless there is a report already. */
-  private record Begun(long id, String name, long state, @Nullable Report report) {}
+  /** The source as the wait began. */
+  private record Start(long state, WriterTraces traces) {}
+
+  /** It has either a start or a report. */
+  private record Begun(long id, String name, @Nullable Start start, @Nullable Report report) {}
 
   public void run(TablePattern pattern, String firstDatabase, Report.Listener listener) {
     Entries entries = cluster.entries();
@@ -64,12 +70,14 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
 
   private Begun begin(long id, String name) {
     try {
-      return new CatchUp(cluster)
+      return new CatchUp(cluster, dryRun)
           .run(id)
-          .map(reached -> new Begun(id, name, reached.source().origin().state(), null))
-          .orElse(new Begun(id, name, 0, Report.of(name, Report.Result.ALREADY)));
+          .map(CatchUp.Reached::source)
+          .map(source -> new Start(source.origin().state(), WriterTraces.of(source)))
+          .map(start -> new Begun(id, name, start, null))
+          .orElse(new Begun(id, name, null, Report.of(name, Report.Result.ALREADY)));
     } catch (RuntimeException e) {
-      return new Begun(id, name, 0, Report.failed(name, e));
+      return new Begun(id, name, null, Report.failed(name, e));
     }
   }
 
@@ -83,7 +91,7 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
         if (table == null || table.adoption().taken() != null) {
           return Report.of(begun.name(), Report.Result.ALREADY);
         }
-        if (take(table, begun.state())) {
+        if (take(table, requireNonNull(begun.start()))) {
           String note =
               isTagged(table.adoption()) ? "" : "no tag protects its files, so keep them yourself";
           return new Report(begun.name(), Report.Result.DONE, 0, 0, 0, note);
@@ -99,21 +107,27 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
     return tags && adoption.kind() == Adoption.Kind.CATALOG;
   }
 
-  private boolean take(Cluster.Table table, long state) {
+  private boolean take(Cluster.Table table, Start start) {
     Adoption adoption = table.adoption();
-    ForeignTable.Origin shown = requireNonNull(table.shown()).table().origin();
-    if (shown.state() != state) {
+    ForeignTable stored = requireNonNull(table.shown()).table();
+    ForeignTable.Origin shown = stored.origin();
+    long state = start.state();
+    if (shown.state() != state && !dryRun) {
       throw stillWritten();
     }
-    requireStill(adoption, state, null);
+    SourceState now = requireStill(adoption, state);
+    requireNone(cluster.memory.during(host -> start.traces().unfinishedFile(now, host)));
+    if (adoption.kind() == Adoption.Kind.METADATA_FILE) {
+      LaterFiles.requireNoLaterData(now, () -> cluster.tables.snapshotOf(stored, false));
+    }
     if (dryRun) {
       return true;
     }
     long id = table.item().id();
     String tag = null;
     if (isTagged(adoption) && shown.snapshotId() != 0) {
-      tag = tag(adoption, shown.snapshotId());
-      requireStill(adoption, state, tag);
+      tag = tag(adoption, shown.snapshotId(), start.traces());
+      requireTagHarmless(adoption, start, tag);
     }
     Adoption taken = adoption.takenAt(new Adoption.Taken(shown.snapshotId(), state, tag));
     return cluster.commit(
@@ -123,23 +137,26 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
             Cluster.redefining(table.item(), taken.marking(table.item().rel()))));
   }
 
-  private String tag(Adoption adoption, long snapshotId) {
+  private String tag(Adoption adoption, long snapshotId, WriterTraces traces) {
     String name = "turntable-" + snapshotId;
     try {
       return cluster.sources.ask(
           adoption.lake(),
           catalog -> {
-            catalog.tag(adoption.path(), snapshotId, name);
+            catalog.tag(adoption.path(), snapshotId, name, () -> requireNone(traces.newFile()));
             return name;
           });
     } catch (SqlException e) {
+      if (e.state() == SqlState.OBJECT_IN_USE) {
+        throw e;
+      }
       throw new SqlException(
           e.state(),
           "its snapshot could not be tagged, and might expire (see --untagged): " + e.getMessage());
     }
   }
 
-  private void requireStill(Adoption adoption, long state, @Nullable String tag) {
+  private SourceState requireStill(Adoption adoption, long state) {
     SourceState now = cluster.memory.during(host -> cluster.sources.look(adoption, host));
     if (now.origin().state() != state) {
       throw stillWritten();
@@ -149,9 +166,30 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, doubt + "; adopt that one first");
     }
-    if (tag != null && !now.hasTag(tag)) {
+    return now;
+  }
+
+  private void requireTagHarmless(Adoption adoption, Start start, String tag) {
+    String raced = start.traces().newFile();
+    SourceState now = requireStill(adoption, start.state());
+    if (raced != null) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE,
+          "\"%s\" was written as the tag was set, and some catalogs lose a commit that races with another; stop the writers, check that the source has their last commit, and run this again"
+              .formatted(raced));
+    }
+    if (!now.hasTag(tag)) {
       throw new SqlException(
           SqlState.IO_ERROR, "the catalog has not kept the tag on its snapshot (see --untagged)");
+    }
+  }
+
+  private static void requireNone(@Nullable String unfinishedFile) {
+    if (unfinishedFile != null) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE,
+          "a writer has just made \"%s\"; stop the writers, and run this again in a minute"
+              .formatted(unfinishedFile));
     }
   }
 

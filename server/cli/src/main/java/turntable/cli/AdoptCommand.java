@@ -91,8 +91,8 @@ final class AdoptCommand implements Callable<Integer> {
       names = "--root",
       paramLabel = "PATH",
       description =
-          "On a shared path, read files anywhere below this, beside a table's own folder.")
-  private @Nullable Path root;
+          "Read files anywhere below this path or s3:// folder, in place of a table's own folder.")
+  private @Nullable String root;
 
   /**
    * Needs no right to write to the lake's catalog. Off, since snapshot expiry could then delete the
@@ -159,7 +159,11 @@ final class AdoptCommand implements Callable<Integer> {
         new Adopter(
             cluster,
             database.equals(firstDatabase) ? "" : database,
-            root == null ? "" : root.toAbsolutePath().toString(),
+            root == null
+                ? ""
+                : root.matches("(?s)(s3[an]?|file):/.*")
+                    ? root
+                    : Path.of(root).toAbsolutePath().toString(),
             dryRun);
     if (action.location == null) {
       adopter.adoptCatalog(lake, tables, this::hear);

@@ -14,7 +14,7 @@ import turntable.sql.schema.StoredObject;
  * @param lake its name among the {@link Lakes}
  * @param path a catalog's namespace and the table's name there, or else one location
  * @param uuid the Iceberg table's own, which tells it from a later one of the same name
- * @param root on a shared path, no file outside this folder is read
+ * @param root no file outside this folder is read
  * @param taken null while the table is followed
  */
 public record Adoption(
@@ -69,6 +69,10 @@ public record Adoption(
         .withOptions(table.options().stream().filter(each -> !each.startsWith(MARK)).toList())
         .marked(mark, true)
         .marked(StoredObject.Rel.FOLLOWED, taken == null);
+  }
+
+  public Adoption in(String tableUuid, String newRoot) {
+    return new Adoption(kind, lake, path, tableUuid, newRoot, taken);
   }
 
   public Adoption takenAt(Taken now) {

@@ -1,6 +1,8 @@
 package turntable.blob;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import turntable.blob.BlobException.Reason;
 
 /**
@@ -15,10 +17,18 @@ public interface ForeignStore extends AutoCloseable {
    */
   record Entry(String location, long size, String version) {}
 
+  /** {@code writtenAt} is by the store's clock, and the end of time if the store does not say. */
+  record Dated(Entry entry, Instant writtenAt) {}
+
+  /** False for a location outside the folder that this store is confined to. */
+  default boolean allows(String location) {
+    return true;
+  }
+
   Entry stat(String location);
 
-  /** Every file in and below a folder, whose location ends with a slash. */
-  List<Entry> list(String folder);
+  /** The wanted files in and below a folder, whose location ends with a slash. */
+  List<Dated> list(String folder, Predicate<Dated> wanted);
 
   /** Reads a range of just this state of the file. Any other counts as missing. */
   void read(Entry file, long position, byte[] into, int start, int length);
@@ -28,6 +38,11 @@ public interface ForeignStore extends AutoCloseable {
 
   @Override
   default void close() {}
+
+  static BlobException outside(String folder) {
+    return new BlobException(
+        Reason.DENIED, "it is not under " + folder + "; adopt's --root names a wider folder");
+  }
 
   static BlobException changed() {
     return new BlobException(Reason.MISSING, "it has changed since it was first seen");

@@ -1,8 +1,12 @@
 package turntable.lake;
 
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
+import turntable.blob.ForeignStore;
+import turntable.blob.ForeignStore.Dated;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -19,6 +23,10 @@ public final class FileErrors {
     } catch (SqlException e) {
       throw named(location, e);
     }
+  }
+
+  public static List<Dated> list(String folder, ForeignStore store, Predicate<Dated> wanted) {
+    return naming(folder, () -> store.list(folder, wanted));
   }
 
   /** A cancel has nothing to do with the file, and clients know its words. */

@@ -2,6 +2,7 @@ package turntable.lake;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 
@@ -26,6 +27,11 @@ public record LakeFile(
 
   public String location() {
     return entry.location();
+  }
+
+  /** Itself, and its delete files. */
+  public Stream<ForeignStore.Entry> entries() {
+    return Stream.concat(Stream.of(entry), deletes.stream().map(DeleteFile::entry));
   }
 
   /** The value that all its rows have in a column, as a partition's, if that is known. */

@@ -1,9 +1,12 @@
 package turntable.s3;
 
+import static java.util.Objects.requireNonNullElse;
 import static turntable.s3.Connection.PATIENCE;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,9 +66,9 @@ public final class S3ForeignStore implements ForeignStore {
   }
 
   @Override
-  public List<Entry> list(String folder) {
+  public List<Dated> list(String folder, Predicate<Dated> wanted) {
     Name name = nameOf(folder);
-    List<Entry> entries = new ArrayList<>();
+    List<Dated> entries = new ArrayList<>();
     connection.list(
         "",
         ListObjectsV2Request.builder().bucket(name.bucket()).prefix(name.key()),
@@ -74,10 +77,13 @@ public final class S3ForeignStore implements ForeignStore {
           page.stream()
               .filter(object -> !object.key().endsWith("/"))
               .map(object ->
-                  new Entry(
-                      folder + object.key().substring(name.key().length()),
-                      object.size(),
-                      versionOf(object.eTag())))
+                  new Dated(
+                      new Entry(
+                          folder + object.key().substring(name.key().length()),
+                          object.size(),
+                          versionOf(object.eTag())),
+                      requireNonNullElse(object.lastModified(), Instant.MAX)))
+              .filter(wanted)
               .forEach(entries::add);
           return true;
         });

@@ -2,6 +2,7 @@ package turntable.lake.source;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import turntable.blob.ForeignStore;
 import turntable.blob.ForeignStore.Entry;
@@ -34,7 +36,18 @@ import turntable.sql.SqlState;
  */
 public final class FolderSource {
   /** What a footer says, with the facts by column name. */
-  private record Found(Entry entry, long rows, List<Field> fields, Map<String, List<Fact>> facts) {}
+  private record Found(Entry entry, long rows, List<Field> fields, Map<String, List<Fact>> facts) {
+    boolean has(String column) {
+      return fields.stream().anyMatch(field -> field.name().equals(column));
+    }
+  }
+
+  /**
+   * The data files of a folder at one time, in order of name.
+   *
+   * @param empty have no bytes. Writers leave such files, and make them before they write.
+   */
+  public record Listing(List<Entry> files, Set<String> empty) {}
 
   private final String folder;
   private final ForeignStore store;
@@ -50,20 +63,25 @@ public final class FolderSource {
     return describe(list(), previous);
   }
 
-  /** The data files that it has now, in order of name. */
-  public List<Entry> list() {
-    return FileErrors.naming(
-        folder,
-        () ->
-            store.list(folder).stream()
-                .filter(file -> HivePaths.isData(pathOf(file)) && file.size() > 0)
-                .sorted(Comparator.comparing(Entry::location))
-                .toList());
+  public Listing list() {
+    List<Entry> all =
+        FileErrors.list(folder, store, file -> HivePaths.isData(pathOf(file.entry()))).stream()
+            .map(ForeignStore.Dated::entry)
+            .sorted(Comparator.comparing(Entry::location))
+            .toList();
+    return new Listing(
+        all.stream().filter(file -> file.size() > 0).toList(),
+        all.stream().filter(file -> file.size() == 0).map(Entry::location).collect(toSet()));
   }
 
-  /** The folder as one {@link #list} found it. */
-  public LakeSnapshot describe(List<Entry> entries, LakeSnapshot previous) {
-    List<Found> files = find(entries, previous);
+  public LakeSnapshot describe(Listing listing, LakeSnapshot previous) {
+    for (LakeFile file : previous.files()) {
+      if (listing.empty().contains(file.location())) {
+        throw FileErrors.named(
+            file.location(), new SqlException(SqlState.IO_ERROR, "it had rows, and is now empty"));
+      }
+    }
+    List<Found> files = find(listing.files(), previous);
     if (files.isEmpty() && previous.columns().isEmpty()) {
       throw new SqlException(SqlState.IO_ERROR, "\"" + folder + "\" holds no Parquet file");
     }
@@ -72,6 +90,7 @@ public final class FolderSource {
     List<LakeColumn> ordered = numbered(fieldsOf(previous, files, partitions));
     ordered.forEach(column -> columns.put(column.name(), column));
     Succession next = new Succession(previous);
+    Map<String, Boolean> storedEarlier = new HashMap<>();
     for (int i = 0; i < files.size(); i++) {
       Found file = files.get(i);
       Map<Integer, List<Fact>> facts = new HashMap<>();
@@ -81,10 +100,19 @@ public final class FolderSource {
           .get(i)
           .forEach((name, text) -> {
             LakeColumn column = requireNonNull(columns.get(name));
+            // Of the files that are known already, one footer speaks for all.
+            BooleanSupplier isStored =
+                () ->
+                    file.fields().isEmpty()
+                        ? storedEarlier.computeIfAbsent(
+                            name, _ -> readFooter(file.entry(), new HashMap<>()).has(name))
+                        : file.has(name);
             Fact value =
                 FileErrors.naming(
                     file.entry().location(),
-                    () -> new Fact.Constant(HivePaths.valueOf(text, column.type())));
+                    () ->
+                        new Fact.Constant(
+                            PartitionValues.valueOf(name, text, column.type(), isStored)));
             facts.put(column.id(), List.of(value));
           });
       next.add(file.entry(), file.rows(), facts, List.of());
@@ -173,7 +201,7 @@ public final class FolderSource {
       if (all.stream().noneMatch(field -> field.name().equals(name))) {
         List<String> texts =
             partitions.stream().map(each -> requireNonNull(each.get(name))).distinct().toList();
-        all.add(Field.named(name, new Field.Scalar(HivePaths.typeOf(texts))));
+        all.add(Field.named(name, new Field.Scalar(PartitionValues.typeOf(texts))));
       }
     }
     return all;

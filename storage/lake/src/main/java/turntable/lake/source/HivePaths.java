@@ -3,29 +3,17 @@ package turntable.lake.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
-import turntable.sql.type.Environment;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.Texts;
-import turntable.sql.type.Types;
 
 /** What the path of a file within a table's folder means, as in {@code day=2026-01-01/part-0}. */
 final class HivePaths {
-  private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
-
-  /** Only texts that their type prints the same way, so that 007 stays a text. */
-  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,17}");
-
-  private static final Pattern DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
+  private static final String UNDECODED = "\uFFFD";
   private static final Pattern BARE_PERCENT = Pattern.compile("%(?![0-9A-Fa-f]{2})");
 
   /** These formats say which of their files count, so reading all would give wrong rows. */
@@ -35,24 +23,6 @@ final class HivePaths {
           "a Hudi", Pattern.compile("(^|/)\\.hoodie/"),
           "a Spark streaming", Pattern.compile("(^|/)_spark_metadata/"),
           "an Iceberg", Pattern.compile("\\.metadata\\.json(\\.gz)?$"));
-
-  private static final Environment UTC =
-      new Environment() {
-        @Override
-        public ZoneId timeZone() {
-          return ZoneOffset.UTC;
-        }
-
-        @Override
-        public long transactionTime() {
-          throw SqlException.unsupported("a partition's value that depends on the time");
-        }
-
-        @Override
-        public long statementTime() {
-          return transactionTime();
-        }
-      };
 
   private HivePaths() {}
 
@@ -82,32 +52,12 @@ final class HivePaths {
 
   /** Unlike in a URL, a plus is itself, and so is a percent sign that starts no escape. */
   private static String unescaped(String text) {
-    return URLDecoder.decode(
-        BARE_PERCENT.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
-  }
-
-  /** The type of a column that only paths have. */
-  static SqlType typeOf(Collection<String> texts) {
-    List<String> values = texts.stream().filter(text -> !text.equals(NULL)).toList();
-    if (!values.isEmpty() && values.stream().allMatch(INTEGER.asMatchPredicate())) {
-      return SqlType.INT8;
+    String plain =
+        URLDecoder.decode(BARE_PERCENT.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    if (plain.contains(UNDECODED)
+        && !text.toUpperCase(Locale.ROOT).matches("(?s).*(%EF%BF%BD|\uFFFD).*")) {
+      throw SqlException.unsupported("the partition \"" + text + "\", which is not in UTF-8,");
     }
-    return !values.isEmpty() && values.stream().allMatch(HivePaths::isDate)
-        ? SqlType.DATE
-        : SqlType.TEXT;
-  }
-
-  private static boolean isDate(String text) {
-    try {
-      return DATE.matcher(text).matches() && valueOf(text, SqlType.DATE) != null;
-    } catch (SqlException _) {
-      return false;
-    }
-  }
-
-  static @Nullable Object valueOf(String text, SqlType type) {
-    return text.equals(NULL)
-        ? null
-        : Types.codec(type).fromText(Texts.decode(text.getBytes(UTF_8)), UTC);
+    return plain;
   }
 }

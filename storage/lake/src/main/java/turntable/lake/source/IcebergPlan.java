@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileContent;
@@ -43,21 +44,30 @@ final class IcebergPlan {
   /** Each holds one whole manifest. */
   private static final int MANIFESTS_AT_ONCE = 8;
 
-  /** {@code keyIds} are null unless it is a file of equality deletes. */
-  record Listed(String location, long size, long rows, @Nullable Set<Integer> keyIds) {}
+  /**
+   * @param keyIds are null unless it is a file of equality deletes
+   * @param old whether it is known to have been added no later than the snapshot described before
+   */
+  record Listed(
+      String location, long size, long rows, @Nullable Set<Integer> keyIds, boolean old) {}
 
   record Data(
       Listed file, String partition, Map<Integer, List<Fact>> facts, List<Listed> deletes) {}
 
   private final Map<Integer, Type> types;
   private final UnaryOperator<Map<Integer, List<Fact>>> packing;
+  private final Predicate<ContentFile<?>> isOld;
   private final Host host;
   private final Map<Integer, PartitionSpec> specs = new HashMap<>();
   private final Map<String, Listed> deletes = new HashMap<>();
 
   /** {@code types} are those of the columns that are not nested, by id. */
   IcebergPlan(
-      Map<Integer, Type> types, UnaryOperator<Map<Integer, List<Fact>>> packing, Host host) {
+      Map<Integer, Type> types,
+      UnaryOperator<Map<Integer, List<Fact>>> packing,
+      Predicate<ContentFile<?>> isOld,
+      Host host) {
+    this.isOld = isOld;
     this.packing = packing;
     this.types = types;
     this.host = host;
@@ -167,7 +177,7 @@ final class IcebergPlan {
             .toList());
   }
 
-  private static Listed listed(ContentFile<?> file) {
+  private Listed listed(ContentFile<?> file) {
     if (file.format() != FileFormat.PARQUET) {
       throw FileErrors.named(
           file.location(), SqlException.unsupported("a file in the format " + file.format()));
@@ -177,6 +187,7 @@ final class IcebergPlan {
         file.location(),
         file.fileSizeInBytes(),
         file.recordCount(),
-        byValue ? Set.copyOf(file.equalityFieldIds()) : null);
+        byValue ? Set.copyOf(file.equalityFieldIds()) : null,
+        isOld.test(file));
   }
 }

@@ -1,6 +1,8 @@
 package turntable.lake.source;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,10 +11,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StaticTableOperations;
@@ -154,19 +159,40 @@ public final class IcebergSource {
     return parsing(
             location,
             () ->
-                Optional.ofNullable(planOf(schema).readAppended(table, snapshot, parent))
+                Optional.ofNullable(
+                        planOf(schema, _ -> false).readAppended(table, snapshot, parent))
                     .map(files -> describe(snapshotId, schema, files, none)))
         .orElse(null);
   }
 
-  private IcebergPlan planOf(Schema schema) {
-    return new IcebergPlan(scalarTypes(schema), packing, host);
+  private IcebergPlan planOf(Schema schema, Predicate<ContentFile<?>> isOld) {
+    return new IcebergPlan(scalarTypes(schema), packing, isOld, host);
+  }
+
+  /** Tells the files that are known to have been added by a snapshot, or before it. */
+  private Predicate<ContentFile<?>> addedBy(long snapshotId) {
+    Snapshot snapshot = table.snapshot(snapshotId);
+    if (snapshot == null) {
+      return _ -> false;
+    }
+    long sequence = snapshot.sequenceNumber();
+    if (sequence > 0) {
+      return file -> requireNonNullElse(file.fileSequenceNumber(), Long.MAX_VALUE) <= sequence;
+    }
+    // Version 1 has no sequence numbers.
+    Set<String> manifests =
+        snapshot.allManifests(table.io()).stream().map(ManifestFile::path).collect(toSet());
+    return file -> manifests.contains(file.manifestLocation());
   }
 
   private LakeSnapshot describe(@Nullable Snapshot snapshot, Schema schema, LakeSnapshot previous) {
     return snapshot == null
         ? describe(0, schema, List.of(), previous)
-        : describe(snapshot.snapshotId(), schema, planOf(schema).read(table, snapshot), previous);
+        : describe(
+            snapshot.snapshotId(),
+            schema,
+            planOf(schema, addedBy(previous.id())).read(table, snapshot),
+            previous);
   }
 
   private LakeSnapshot describe(
@@ -210,17 +236,19 @@ public final class IcebergSource {
             .sorted(Comparator.comparingInt(Schema::schemaId).reversed()));
   }
 
-  /** Iceberg never writes a file twice, so a known one must stay as it was first seen. */
+  /** A known file must stay as it was first seen, unless a commit has added its path again. */
   private Map<String, Entry> entriesOf(List<IcebergPlan.Data> files, LakeSnapshot previous) {
     Map<String, Entry> entries = new HashMap<>();
     for (LakeFile file : previous.files()) {
-      entries.put(file.location(), file.entry());
-      file.deletes().forEach(each -> entries.put(each.entry().location(), each.entry()));
+      file.entries().forEach(entry -> entries.put(entry.location(), entry));
     }
     List<Listed> unknown =
         files.stream()
             .flatMap(data -> Stream.concat(Stream.of(data.file()), data.deletes().stream()))
-            .filter(file -> !entries.containsKey(file.location()))
+            .filter(file -> {
+              Entry known = entries.get(file.location());
+              return known == null || !file.old() || known.size() != file.size();
+            })
             .distinct()
             .toList();
     Succession.askForEach(unknown, this::stat, host)

@@ -105,6 +105,58 @@ final class FolderSourceTest {
     assertFails(() -> describe("t", LakeSnapshot.NONE), SqlState.FEATURE_NOT_SUPPORTED, words);
   }
 
+  /** The last column is the first partition's value in the file too, if it is there. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          7          | 007                         |
+          7          | +7                          |
+          7          | %207                        |
+          0          | -0                          |
+          2026-01-01 | 2026-01-02 06:00:00         |
+          2026-01-01 | 03-02-2026                  |
+          2026-01-01 | epoch                       |
+          a          | %E8                         |
+          1.5        | 1.505                       | 1.50::decimal(9,2)
+          1.5        | 16777217                    | 1.5::float
+          2026-01-01 | 2026-01-02 06:00:00         | date '2026-01-01'
+          2026-01-01 | 2026-01-02 06:00:00.0000001 | timestamp '2026-01-01'
+          2026-01-01 | 2026-01-02 06:00:00+02      | timestamp '2026-01-01'
+          """)
+  void aPartitionThatItsColumnCannotHoldIsRefused(String first, String later, String stored)
+      throws Exception {
+    String query = "SELECT 1 AS id" + (stored == null ? "" : ", " + stored + " AS k");
+    write("k=" + first + "/a", query);
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    write("k=" + later + "/a", query);
+    assertFails(() -> describe("t", before), SqlState.FEATURE_NOT_SUPPORTED, "k=" + later);
+  }
+
+  @Test
+  void aPathMaySpellTheValueOfAFilesColumnInItsOwnWay() throws Exception {
+    String query = "SELECT %d::bigint AS m, 1.50 AS fee, timestamp '2026-01-02 06:00:00' AS t";
+    write("m=01/fee=1.5/t=2026-01-02 06%3A00%3A00.000000000/a", query.formatted(1));
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    write("m=02/fee=1.500/t=2026-01-02T06%3A00/a", query.formatted(2));
+    scans()
+        .assertAsInDuckDb(
+            describe("t", before),
+            "read_parquet('" + directory + "/t/*/*/*/a', hive_partitioning = false)");
+  }
+
+  @Test
+  void aFileThatIsEmptiedIsNamedAndOneThatNeverHadRowsIsNot() throws Exception {
+    write("a", "SELECT 1 AS id");
+    Path emptied = write("b", "SELECT 2 AS id");
+    Files.createFile(directory.resolve("t/c"));
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    Files.write(emptied, new byte[0]);
+    assertFails(() -> describe("t", before), SqlState.IO_ERROR, "t/b", "empty");
+  }
+
   @Test
   void aMissingFolderOrAStrayFileIsNamed() throws Exception {
     assertFails(() -> describe("t", LakeSnapshot.NONE), SqlState.IO_ERROR, "/t/", "does not exist");

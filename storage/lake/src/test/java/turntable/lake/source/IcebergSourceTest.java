@@ -224,6 +224,24 @@ final class IcebergSourceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void aFileThatIsDeletedAndAddedAgainIsANewFile(int version) throws Exception {
+    try (JavaTable java = tableOfIds(version)) {
+      JavaTable.Written first = append(java, "SELECT 1000::bigint");
+      LakeSnapshot before = describe(java.location());
+      Path file = Path.of(first.location().substring("file:".length()));
+      java.table.newDelete().deleteFile(first.location()).commit();
+      JavaTable.Written second = java.write("SELECT 2000::bigint", IDS.columns());
+      Files.write(file, Files.readAllBytes(Path.of(second.location().substring("file:".length()))));
+      assertThat(second.size()).isEqualTo(first.size());
+      java.table.newAppend().appendFile(java.dataFile(first, null)).commit();
+      assertThat(scans().rows(source(java.location()).describe(before)))
+          .hasSize(101)
+          .contains(List.of(2000L));
+    }
+  }
+
   /** The library itself takes an Avro file that was cut within a block for a shorter one. */
   @Test
   void metadataThatIsCutShortOrDamagedNeverGivesFewerRows() throws Exception {

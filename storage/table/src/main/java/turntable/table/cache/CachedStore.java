@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.ForeignStore;
 
@@ -79,8 +80,8 @@ record CachedStore(ForeignStore store, SharedCache cache) implements ForeignStor
   }
 
   @Override
-  public List<Entry> list(String folder) {
-    return store.list(folder);
+  public List<Dated> list(String folder, Predicate<Dated> wanted) {
+    return store.list(folder, wanted);
   }
 
   @Override

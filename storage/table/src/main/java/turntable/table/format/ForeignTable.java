@@ -30,7 +30,7 @@ public record ForeignTable(
    * Where the files are, and which state of the source they make up.
    *
    * @param lake names the settings and keys that reach them
-   * @param root on a shared path, no file outside this folder is read
+   * @param root no file outside this folder is read
    * @param snapshotId the source's own, or 0 if it has none
    * @param state differs whenever the source's rows or columns may
    * @param changedMillis when the source came to that state, by its own account

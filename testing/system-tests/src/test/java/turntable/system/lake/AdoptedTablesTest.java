@@ -9,20 +9,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 import turntable.system.Polling;
-import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 import turntable.system.TextRows;
 import turntable.system.ToleratesPauses;
@@ -31,7 +25,7 @@ import turntable.system.drift.ConsoleTest;
 /** The command {@code adopt} and its tables, with DuckDB over PyIceberg's rows as the oracle. */
 @ToleratesPauses
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-final class AdoptedTablesTest {
+final class AdoptedTablesTest extends ClusterWithLake {
   private static final List<String> QUERIES =
       List.of(
           "SELECT count(*), sum(id), sum(gross), count(gross), max(ratio), min(key) FROM t",
@@ -40,47 +34,12 @@ final class AdoptedTablesTest {
           "SELECT count(*) FROM t WHERE gross > 46 AND region LIKE '100%' AND day < DATE '2026-01-09'",
           "SELECT count(*), sum(tags[1]), sum(tags[3]) FROM t WHERE gross IS NULL");
 
-  @TempDir static Path directory;
-  @AutoClose static Lake lake;
-  @AutoClose static ProcessCluster cluster;
-
-  @BeforeAll
-  static void start() throws Exception {
-    lake = new Lake(directory);
-    cluster = new ProcessCluster(directory.resolve("cluster"), Lake.KEYS);
-  }
-
-  private static String query(String sql) {
-    try (Connection connection = cluster.connect()) {
-      return TextRows.of(connection, sql).stream()
-          .map(row -> String.join("|", row))
-          .collect(Collectors.joining(";"));
-    } catch (SQLException e) {
-      return "error " + e.getSQLState() + " " + e.getMessage();
-    }
-  }
-
-  private static void run(String... statements) throws SQLException {
-    try (Connection connection = cluster.connect();
-        Statement statement = connection.createStatement()) {
-      for (String sql : statements) {
-        statement.execute(sql);
-      }
-    }
-  }
-
-  private static String adopted(String columns, String table) {
-    return query(
-        "SELECT %s FROM turntable.adopted WHERE table_schema || '.' || table_name = '%s'"
-            .formatted(columns, table));
-  }
-
-  private static void awaitHead(String table) {
+  private void awaitHead(String table) {
     String head = lake.run("head('%s')", table);
     Polling.until(() -> adopted("snapshot_id, state", table).equals(head + "|followed"));
   }
 
-  private static void assertAsInDuckDb(String table, List<String> queries) throws SQLException {
+  private void assertAsInDuckDb(String table, List<String> queries) throws SQLException {
     for (String engine : List.of("b", "a")) {
       run("ALTER TABLE " + table + " SET ENGINE " + engine);
       for (String sql : queries) {
@@ -89,10 +48,6 @@ final class AdoptedTablesTest {
             .isEqualTo(lake.run("answer('%s', \"%s\")", table, sql));
       }
     }
-  }
-
-  private static Shell.Result takeOver(String table) {
-    return cluster.turntable("adopt", "--take-over", "--tables", table);
   }
 
   @Test
@@ -240,6 +195,17 @@ final class AdoptedTablesTest {
             query(
                 "SELECT count(*) FROM turntable.commits WHERE table_schema = 'whole' AND operation = 'adopt'"))
         .isEqualTo("3");
+    assertAsInDuckDb(name, QUERIES);
+  }
+
+  @Test
+  void aBurstOfCommitsIsFollowedToItsEnd() throws SQLException {
+    String name = "burst.payments";
+    lake.run("create('%s', payments(0, 3000), 'day')", name);
+    lake.adopt(cluster, name).checked();
+    lake.run("[table('%s').append(payments(i, i + 50)) for i in range(3000, 3250, 50)]", name);
+    lake.run("table('%s').delete('id < 1000')", name);
+    awaitHead(name);
     assertAsInDuckDb(name, QUERIES);
   }
 

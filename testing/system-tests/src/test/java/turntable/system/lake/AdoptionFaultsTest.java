@@ -2,6 +2,7 @@ package turntable.system.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -116,6 +117,24 @@ final class AdoptionFaultsTest {
           .isEqualTo("b");
       System.out.printf("%d reads during %d commits of the source%n", reads.get(), batches);
     }
+  }
+
+  @Test
+  void aFolderThatReturnsToAnEarlierListingIsFollowed() throws Exception {
+    lake.run("[put(f'back/{n}.parquet', batch(n)) for n in range(2)]");
+    String[] adopt = {"adopt", "--location", "file://" + directory + "/back", "--as", "back"};
+    cluster.turntable(adopt).checked();
+    String watched = "SELECT lag_seconds >= 0 FROM turntable.adopted WHERE table_name = 'back'";
+    Polling.until(() -> Psql.query(cluster, watched).equals("t"));
+    cluster.signal("STOP", "controller-1");
+    try {
+      Path aside = Files.move(directory.resolve("back/1.parquet"), directory.resolve("aside"));
+      cluster.turntable(adopt).checked();
+      Files.move(aside, directory.resolve("back/1.parquet"));
+    } finally {
+      cluster.signal("CONT", "controller-1");
+    }
+    Polling.until(() -> Psql.query(cluster, "SELECT count(*) FROM back").equals("20"));
   }
 
   /** It is here to share the lake and the cluster, which its first command finds running. */
