@@ -125,3 +125,50 @@ CREATE PROCEDURE public.charge(amount numeric) LANGUAGE sql AS 'INSERT INTO publ
 CREATE TABLE public.refunds (id int PRIMARY KEY, cents bigint);
 INSERT INTO public.refunds VALUES (1, -5), (2, 5);
 ALTER TABLE public.refunds ADD CONSTRAINT positive CHECK (cents > 0) NOT VALID;
+
+CREATE SCHEMA kinds;
+CREATE EXTENSION pgcrypto SCHEMA kinds;
+CREATE EXTENSION "uuid-ossp";
+CREATE ROLE clerks;
+CREATE ROLE clerk LOGIN PASSWORD 'not a secret' CONNECTION LIMIT 3 IN ROLE clerks;
+ALTER ROLE clerk SET statement_timeout = '1min';
+ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerks;
+ALTER DEFAULT PRIVILEGES IN SCHEMA kinds GRANT USAGE ON SEQUENCES TO auditor;
+CREATE TYPE kinds.pair AS (a int, b text);
+CREATE SEQUENCE kinds.cached AS int CACHE 5;
+CREATE TABLE kinds.seen (what text COLLATE "C", at_level text);
+CREATE FUNCTION kinds.note() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO kinds.seen VALUES (TG_NAME, TG_LEVEL);
+  RETURN NEW;
+END $$;
+CREATE TABLE kinds.entries (id int, day int, account int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE kinds.early PARTITION OF kinds.entries FOR VALUES FROM (0) TO (10);
+CREATE TABLE kinds.late (id int NOT NULL, day int NOT NULL, account int, CONSTRAINT is_late CHECK (day >= 10));
+ALTER TABLE kinds.entries ATTACH PARTITION kinds.late FOR VALUES FROM (10) TO (20);
+ALTER TABLE kinds.late ADD FOREIGN KEY (account) REFERENCES books.accounts;
+CREATE TRIGGER on_partitions AFTER INSERT ON kinds.entries FOR EACH ROW EXECUTE FUNCTION kinds.note();
+CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON public.refunds INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION kinds.note();
+CREATE VIEW kinds.days AS SELECT id, day FROM kinds.entries;
+COMMENT ON COLUMN kinds.days.day IS 'Of the month';
+GRANT SELECT ON kinds.days TO auditor;
+CREATE TRIGGER on_view INSTEAD OF INSERT ON kinds.days FOR EACH ROW EXECUTE FUNCTION kinds.note();
+CREATE FUNCTION kinds.note_command() RETURNS event_trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO kinds.seen VALUES (TG_TAG, 'EVENT');
+END $$;
+CREATE EVENT TRIGGER on_comments ON ddl_command_end WHEN TAG IN ('COMMENT') EXECUTE FUNCTION kinds.note_command();
+INSERT INTO kinds.entries VALUES (1, 1, NULL), (2, 11, 1);
+CREATE DATABASE further;
+\set first :DBNAME
+\c further
+CREATE EXTENSION pgcrypto;
+ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO auditor;
+CREATE TABLE elsewhere AS SELECT 1 AS n;
+\c :first
+
+CREATE VIEW kinds.guarded WITH (security_barrier) AS SELECT id FROM kinds.entries WHERE day < 10;
+CREATE TRIGGER on_barrier INSTEAD OF INSERT ON kinds.guarded FOR EACH ROW EXECUTE FUNCTION kinds.note();
+CREATE VIEW kinds.unguarded WITH (security_barrier = off) AS SELECT (ROW(id, 'x')::kinds.pair).a FROM kinds.entries;
+ALTER DATABASE further SET work_mem = '7MB';
+ALTER DATABASE :first SET lock_timeout = '2min';

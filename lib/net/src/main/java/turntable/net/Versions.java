@@ -15,7 +15,7 @@ import turntable.net.Method.Nothing;
  */
 public record Versions(int oldest, int newest) {
   /** docs/formats/records.md says when to raise each. Builds before version 4 had only one. */
-  public static final Versions THIS_BUILD = new Versions(6, 7);
+  public static final Versions THIS_BUILD = new Versions(6, 8);
 
   static final Method<Nothing, Versions> ASK =
       Method.of("net.versions", Nothing.class, Versions.class);

@@ -92,7 +92,15 @@ final class Positional extends Derivation<Codec<Object>> {
             codec.write(value, out);
           }
         },
-        in -> in.readBoolean() ? codec.read(in) : null);
+        in -> isPresent(in) ? codec.read(in) : null);
+  }
+
+  private static boolean isPresent(ByteBuf in) {
+    byte flag = in.readByte();
+    if (flag != 0 && flag != 1) {
+      throw new IllegalArgumentException("a flag is " + flag);
+    }
+    return flag == 1;
   }
 
   @Override

@@ -117,7 +117,7 @@ public sealed interface Definition {
       @Since(3) @Nullable Partition partition,
       @Since(4) List<Key> keys,
       @Since(8) @Nullable Boolean beforeCollations,
-      @Since(9) @Nullable Barrier barrier)
+      @Since(10) @Nullable Barrier barrier)
       implements Definition {
     /** {@code written} is the value as it was spelled. */
     public record Barrier(boolean on, String written) {}

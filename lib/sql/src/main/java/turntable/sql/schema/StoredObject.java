@@ -24,7 +24,7 @@ public sealed interface StoredObject {
       @Since(9) List<Extension> extensions,
       @Since(9) List<Access.Default> defaults,
       @Since(9) List<EventTrigger> eventTriggers,
-      @Since(9) @Nullable Map<String, String> settings)
+      @Since(10) @Nullable Map<String, String> settings)
       implements StoredObject {
     public Schema(Access access, @Nullable String comment) {
       this(access, comment, List.of(), List.of(), List.of(), null);
@@ -546,8 +546,14 @@ public sealed interface StoredObject {
     }
   }
 
+  /** In the oldest format that holds it. See {@link #storable} before the bytes are stored. */
   default byte[] toBytes() {
     return StoredObjectFormat.encode(this);
+  }
+
+  /** The same object, in bytes that every node of a cluster at this version reads. */
+  static byte[] storable(byte[] bytes, int clusterVersion) {
+    return StoredObjectFormat.storable(bytes, clusterVersion);
   }
 
   static StoredObject fromBytes(byte[] bytes) {

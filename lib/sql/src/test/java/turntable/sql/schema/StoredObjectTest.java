@@ -44,9 +44,9 @@ final class StoredObjectTest {
   @Test
   void aNewerVersionIsRefusedByNumber() {
     CRC32C checksum = new CRC32C();
-    checksum.update(10);
-    byte[] newer = ByteBuffer.allocate(5).put((byte) 10).putInt((int) checksum.getValue()).array();
+    checksum.update(11);
+    byte[] newer = ByteBuffer.allocate(5).put((byte) 11).putInt((int) checksum.getValue()).array();
     assertThatThrownBy(() -> StoredObject.fromBytes(newer))
-        .hasMessageContaining("format version 10");
+        .hasMessageContaining("format version 11");
   }
 }

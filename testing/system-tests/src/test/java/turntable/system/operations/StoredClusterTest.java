@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +27,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.blob.ReplicatedStore;
 import turntable.cli.backup.Backup;
+import turntable.cli.backup.PointInTime;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
+import turntable.control.backup.Archive;
+import turntable.control.backup.LocalFolder;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Installed;
 import turntable.system.Postgres;
 import turntable.system.ProcessCluster;
 import turntable.system.Server;
@@ -103,6 +108,20 @@ class StoredClusterTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = "e0207af34.zip")
+  void restoresAStoredContinuousBackup(String archive) throws Exception {
+    unpack(STORED.resolve(archive));
+    new PointInTime(new Archive(new LocalFolder(root.resolve("continuous"))), null)
+        .restoreAsNew(new ClusterDirectory(root.resolve("restored")), Layouts.smallest(), PASSWORD);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("restored"))) {
+      assertThat(run(cluster, "questions.sql"))
+          .isEqualTo(Files.readString(root.resolve("answers-of-backup")));
+      assertThat(ask(cluster, "SELECT table_name FROM turntable.adopted")).isEqualTo("adopted");
+      run(cluster, "writes.sql");
+    }
+  }
+
+  @ParameterizedTest
   @MethodSource("archives")
   void buildsTheIndexesThatAStoredClusterDeclares(Path archive) throws Exception {
     try (EmbeddedCluster cluster = PortableCluster.start(unpack(archive))) {
@@ -121,7 +140,7 @@ class StoredClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"fd38b102.zip", "a4f7e0ac.zip"})
+  @ValueSource(strings = {"fd38b102.zip", "a4f7e0ac.zip", "e0207af34.zip"})
   void aStoredClusterKeepsItsSubscriptionAndItsPast(String archive) throws Exception {
     try (EmbeddedCluster cluster = PortableCluster.start(unpack(STORED.resolve(archive)))) {
       await(cluster, "SELECT state = 'disabled' FROM turntable.subscriptions");
@@ -209,15 +228,10 @@ class StoredClusterTest {
       run(cluster, "tables.sql");
       run(cluster, "only-here.sql");
       subscribe(cluster);
-      Shell.run(
-              Map.of(),
-              ProcessCluster.command(
-                  "blob",
-                  "retention",
-                  String.valueOf(KEPT.toMinutes()),
-                  "--dir",
-                  first.root().toString()))
-          .checked();
+      command(first, "blob", "retention", String.valueOf(KEPT.toMinutes()));
+      command(first, "migrate", "--to", "b", "--tables", "kinds.*");
+      adopt(first, scratch.resolve("lake"));
+      command(first, "backup", root.resolve("continuous").toString(), "--continuous");
       new LocalCluster(first)
           .withCatalog((transport, catalog) -> {
             try (TailFlusher flusher =
@@ -233,11 +247,8 @@ class StoredClusterTest {
             }
           });
       run(cluster, "changes.sql");
-      Shell.run(
-              Map.of(),
-              ProcessCluster.command(
-                  "backup", root.resolve("backup").toString(), "--dir", first.root().toString()))
-          .checked();
+      command(first, "backup", "--stop");
+      command(first, "backup", root.resolve("backup").toString());
     }
     ClusterDirectory kept = new ClusterDirectory(root.resolve("cluster"));
     new Backup(root.resolve("backup")).restoreAsNew(kept, PortableCluster.layout(), PASSWORD);
@@ -250,6 +261,22 @@ class StoredClusterTest {
     Files.delete(kept.root().resolve("env"));
 
     Archives.pack(root, STORED.resolve(System.getProperty("turntable.store") + ".zip"));
+  }
+
+  private static void command(ClusterDirectory cluster, String... arguments) {
+    List<String> command = new ArrayList<>(ProcessCluster.command(arguments));
+    command.addAll(List.of("--dir", cluster.root().toString()));
+    Shell.run(Map.of(), command).checked();
+  }
+
+  /** Only its description is stored. Its files stay behind. */
+  private static void adopt(ClusterDirectory cluster, Path lake) throws IOException {
+    String write =
+        "import sys, pyarrow as a, pyarrow.parquet as p; p.write_table(a.table({'n': [1]}), sys.argv[1])";
+    Path file = Files.createDirectory(lake).resolve("part.parquet");
+    Shell.run(Map.of(), List.of(Installed.program("python"), "-c", write, file.toString()))
+        .checked();
+    command(cluster, "adopt", "--location", lake.toUri().toString(), "--as", "public.adopted");
   }
 
   private String run(Server server, String script) {

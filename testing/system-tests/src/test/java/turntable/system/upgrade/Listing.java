@@ -19,10 +19,30 @@ final class Listing extends Derivation<String> {
   static final String SINCE = " since ";
   static final String LOGGED = "logged ";
 
+  static final String STORED = "stored ";
+  static final String FORMAT = "format";
+
   private final Map<String, String> lines = new TreeMap<>();
+
+  /** Whether components say since which format they are stored. */
+  private boolean marksComponents;
+
+  /** The highest such format in the root that is being added. */
+  private int newestMark;
 
   void add(String root, Class<?> type) {
     lines.put(root, "is: " + derive(type));
+  }
+
+  /** Its format is at least {@code format}, and as high as that of its newest component. */
+  void addStored(String root, Class<?> type, int format) {
+    Listing alone = new Listing();
+    alone.marksComponents = true;
+    var _ = alone.derive(type);
+    marksComponents = true;
+    lines.put(
+        STORED + root,
+        "is: %s; %s: %d".formatted(derive(type), FORMAT, Math.max(format, alone.newestMark)));
   }
 
   /** For an enum whose constants travel as their places. */
@@ -76,6 +96,7 @@ final class Listing extends Derivation<String> {
 
   @Override
   protected String record(Class<?> type, List<Component<String>> components) {
+    components.forEach(each -> newestMark = Math.max(newestMark, each.since()));
     return define(
         type,
         components.stream()
@@ -83,6 +104,7 @@ final class Listing extends Derivation<String> {
                 each.tag()
                     + " "
                     + each.name()
+                    + (marksComponents && each.since() != 0 ? SINCE + each.since() : "")
                     + (each.nullable() ? ": nullable " : ": ")
                     + each.type()));
   }
@@ -102,7 +124,7 @@ final class Listing extends Derivation<String> {
     return name;
   }
 
-  private static String nameOf(Class<?> type) {
+  static String nameOf(Class<?> type) {
     return type.getCanonicalName().replaceFirst("^turntable\\.", "");
   }
 

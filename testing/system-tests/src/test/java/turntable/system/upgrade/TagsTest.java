@@ -2,6 +2,7 @@ package turntable.system.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,13 +14,12 @@ import turntable.catalog.store.Identity;
 import turntable.catalog.store.LogRecord;
 import turntable.catalog.store.Snapshot;
 import turntable.net.codec.Since;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.TypeKind;
 
-/** Holds every message, and the catalog's stored records, to the listing in tags.txt. */
+/** Holds every message and every stored record to its listing. */
 class TagsTest {
-  private static final Path FILE = Path.of("src/test/tags.txt");
-
   @Test
   void theBuildFitsItsListing() throws Exception {
     Listing listing = new Listing();
@@ -35,17 +35,29 @@ class TagsTest {
     }
     List.of(TypeKind.class, NonFinite.class, Class.forName("turntable.sql.type.ValueBytes$Tag"))
         .forEach(listing::addOrder);
+    check(listing, Path.of("src/test/tags.txt"));
+  }
+
+  @Test
+  void storedRecordsChangeOnlyWithTheirFormats() throws Exception {
+    Listing listing = new Listing();
+    listing.addStored("StoredObject", StoredObject.class, 1);
+    Roots.stored().forEach((name, root) -> listing.addStored(name, root.type(), root.format()));
+    check(listing, Path.of("src/test/stored.txt"));
+  }
+
+  private static void check(Listing listing, Path file) throws IOException {
     String mode = System.getProperty("listing", "");
     if (!mode.equals("break")) {
-      assertThat(Breaks.between(Files.readString(FILE), listing.text()))
+      assertThat(Breaks.between(Files.readString(file), listing.text()))
           .as(
               "changes that break a rolling upgrade; if no release has the old form, use -Dlisting=break")
           .isEmpty();
     }
     if (!mode.isEmpty()) {
-      Files.writeString(FILE, listing.text());
+      Files.writeString(file, listing.text());
     }
-    assertThat(FILE)
+    assertThat(file)
         .as("the changes are safe; list them with -Dlisting=update")
         .hasContent(listing.text());
   }
@@ -88,6 +100,23 @@ class TagsTest {
     assertThat(breaks("logged point", Later.class)).isEmpty();
     assertThat(breaks("logged point", Longer.class))
         .contains("needs @Since on RIGHT", "cannot gain 4 label");
+  }
+
+  record Labelled(long x, long y, Side side, @Since(2) @Nullable String label) {}
+
+  @Test
+  void aStoredRecordGainsAComponentOnlyInANewFormat() {
+    assertThat(breaksInFormat(1, Labelled.class)).isEmpty();
+    assertThat(breaksInFormat(2, Labelled.class)).contains("needs a format above 2 for 4 label");
+    assertThat(breaksInFormat(1, Longer.class)).contains("needs a format above 1 for 4 label");
+  }
+
+  private static String breaksInFormat(int format, Class<?> changed) {
+    Listing before = new Listing();
+    before.addStored("point", Point.class, format);
+    Listing after = new Listing();
+    after.addStored("point", changed, format);
+    return String.join("\n", Breaks.between(before.text(), after.text()));
   }
 
   private static String breaks(String root, Class<?> changed) {

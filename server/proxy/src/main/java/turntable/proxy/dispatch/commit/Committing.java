@@ -37,6 +37,7 @@ import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Overdue;
+import turntable.sql.schema.StoredObject;
 
 /**
  * Submits a transaction's parts as one entry, with a trace of its locks. Each table's present
@@ -235,12 +236,33 @@ public final class Committing {
     }
   }
 
+  private EntryChange storable(EntryChange change) {
+    return switch (change) {
+      case EntryChange.Create(Entry entry, var engine) ->
+          new EntryChange.Create(storable(entry), engine);
+      case EntryChange.Replace(Entry entry, long at) ->
+          new EntryChange.Replace(storable(entry), at);
+      default -> change;
+    };
+  }
+
+  private Entry storable(Entry entry) {
+    return entry.kind() == Entry.Kind.RECORD
+        ? entry
+        : new Entry(
+            entry.name(),
+            entry.id(),
+            entry.kind(),
+            entry.definedAt(),
+            StoredObject.storable(entry.definition(), links.catalog().version()));
+  }
+
   private Commit commitOf(List<Reply.Sealed> seals, List<EntryChange> unwritten, long position) {
     return new Commit(
         new CommitId(position, links.newId()),
         seals.stream().map(Reply.Sealed::part).toList(),
         Stream.of(
-                changes,
+                changes.stream().map(this::storable).toList(),
                 work.requirements(),
                 work.premises(),
                 work.readConditions(),
