@@ -16,7 +16,7 @@ final class CallersStrand implements Strand {
     for (boolean more = waiting.getAndIncrement() == 0;
         more;
         more = waiting.decrementAndGet() > 0) {
-      tasks.remove().run();
+      Strand.runApart(tasks.remove());
     }
   }
 

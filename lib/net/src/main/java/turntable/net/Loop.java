@@ -284,7 +284,7 @@ public final class Loop implements Strand {
   }
 
   private void tick() {
-    dueAtTick.forEach(Runnable::run);
+    dueAtTick.forEach(Strand::runApart);
     dueAtTick.clear();
     ticking.set(false);
     for (Runnable task = awaitingTick.poll(); task != null; task = awaitingTick.poll()) {

@@ -63,7 +63,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
     roundBegan = System.nanoTime();
     List<Runnable> due = List.copyOf(awaitingRound);
     awaitingRound.clear();
-    due.forEach(Runnable::run);
+    due.forEach(Strand::runApart);
   }
 
   @Override

@@ -2,6 +2,7 @@ package turntable.net;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.slf4j.LoggerFactory;
 
 /** Runs tasks one after another, so that they share state without locks. They must not block. */
 public interface Strand extends Executor {
@@ -15,4 +16,13 @@ public interface Strand extends Executor {
 
   /** Whether it has so much to do that saving work matters more than saving a round trip. */
   boolean isBusy();
+
+  /** Runs one of several tasks, so that a bug in it does not keep the others from their turns. */
+  static void runApart(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | StackOverflowError failure) {
+      LoggerFactory.getLogger(Strand.class).error("A task of a network thread failed", failure);
+    }
+  }
 }

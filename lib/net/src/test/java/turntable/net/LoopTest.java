@@ -50,6 +50,18 @@ class LoopTest {
   }
 
   @Test
+  void aTaskThatFailsAtATickStopsNoOther() throws Exception {
+    CompletableFuture<Void> later = new CompletableFuture<>();
+    loop.execute(() -> {
+      loop.afterTick(() -> {
+        throw new IllegalStateException("planted");
+      });
+      loop.afterTick(() -> loop.afterTick(() -> later.complete(null)));
+    });
+    later.get();
+  }
+
+  @Test
   void aTimerEndsInTimeOrWithItsLoop() throws Exception {
     CompletableFuture<?> late = requireNonNull(loop.timer(Duration.ofHours(1).toNanos()));
     requireNonNull(loop.timer(1_000)).get();
