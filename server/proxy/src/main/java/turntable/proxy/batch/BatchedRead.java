@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
@@ -225,6 +226,9 @@ final class BatchedRead extends BatchedStatement {
 
   void answer(Answer answer) {
     decision.noteTook(answer.micros());
+    long worked = TimeUnit.MICROSECONDS.toNanos(answer.micros());
+    desk.budget.noteAttempt(worked, worked, true);
+    desk.budget.noteTripBeside();
     Chunk rows = new Chunk(answer.dataRows(), answer.rows());
     answer(rows, requireNonNull(target).engine());
     if (cacheKey != null) {

@@ -258,6 +258,11 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
     return now - startedAt;
   }
 
+  /** Whether its request's deadline has passed. */
+  final boolean isLateAt(long now) {
+    return desk.budget.deadline().nanoTime() - now <= 0;
+  }
+
   /** For one that has been under way for a while. */
   void noteSlow() {}
 

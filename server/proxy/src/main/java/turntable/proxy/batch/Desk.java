@@ -22,6 +22,7 @@ import turntable.engineapi.Terms;
 import turntable.engineapi.WriteBatch;
 import turntable.metadata.Entries;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.proxy.cursor.Cursor;
 import turntable.proxy.cursor.Portal;
 import turntable.proxy.cursor.Portals;
@@ -41,6 +42,7 @@ import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
+import turntable.sql.memory.Effort;
 import turntable.sql.parse.FirstWord;
 import turntable.sql.parse.Parser;
 import turntable.sql.syntax.Statement;
@@ -88,11 +90,11 @@ public final class Desk implements ClientRequest.Meanings {
 
   final Session session;
   final Batches batches;
+  final RetryBudget budget;
   private final TransactionState transaction;
   private final Connection connection;
   private final PreparedStatements statements;
   private final Portals portals;
-  private final RetryBudget budget;
   private Batches.@Nullable Rounds rounds;
 
   /** Those under which it was lent. The end of a transaction may bring others back. */
@@ -255,26 +257,37 @@ public final class Desk implements ClientRequest.Meanings {
     Lesson due = lesson;
     if (due != null && allowsBatches()) {
       lesson = null;
-      try {
-        batches.decisions.learn(due.text(), due.declared(), session);
-      } catch (SqlException | RerunException _) {
-        // Its next run will try again.
-      }
+      learn(due);
+    }
+  }
+
+  /** A statement that has failed may have no plan, and to make one may take as long again. */
+  public void noteFailure() {
+    lesson = null;
+  }
+
+  /** This may bind and rewrite, so the session's time limit and cancel requests end it. */
+  private void learn(Lesson due) {
+    session.clock().start(session.settings().values());
+    try {
+      batches.decisions.learn(due.text(), due.declared(), session);
+    } catch (SqlException | RerunException | Effort.Stopped | StackOverflowError _) {
+      // Its next run will try again.
+    } finally {
+      session.clock().pause();
     }
   }
 
   /** Answers what needs no engine, and returns the statement that follows, if there is one. */
-  @Nullable BatchedStatement read() {
+  @Nullable BatchedStatement read(BriefWork brief) {
     try {
       while (connection.hasNext() && !connection.needsOwnThread()) {
-        ClientRequest request = nextRequest();
+        ClientRequest request = brief.compute(this::nextRequest);
         Choice choice = request.last().choice;
         if (choice != null) {
-          BatchedStatement statement = statementOf(request, choice);
+          BatchedStatement statement = brief.compute(() -> statementOf(request, choice));
           lesson = null;
-          if (statement instanceof StagedWrite || transaction.writtenSteps() != null) {
-            beginStep(request);
-          }
+          beginStep(request);
           return statement;
         }
         if (request.last().control instanceof Statement.Commit
@@ -285,8 +298,8 @@ public final class Desk implements ClientRequest.Meanings {
         }
         control(request);
       }
-      connection.lendOn();
-    } catch (RuntimeException failure) {
+      rest();
+    } catch (RuntimeException | StackOverflowError failure) {
       giveBack(reasonFor(failure), null, null);
     } finally {
       entries = null;
@@ -294,13 +307,32 @@ public final class Desk implements ClientRequest.Meanings {
     return null;
   }
 
+  /** A transaction's end may have brought back an idle time-out, which only its thread keeps. */
+  private void rest() {
+    if (session.settings().values().equals(settings)) {
+      connection.lendOn();
+    } else {
+      connection.giveBack();
+    }
+  }
+
   /**
-   * Those who wait for its locks must be able to tell a slow proxy from a client that keeps them.
+   * A request's time in a batch is a step under the session's deadline, as on the general path.
+   * Those who wait for its locks also tell by this a slow proxy from a client that keeps them.
    */
   private void beginStep(ClientRequest request) {
     budget.begin(request.arrivedAt);
-    budget.during(RetryBudget::resume);
+    budget.openStep();
     isInStep = true;
+    budget.requireTime();
+  }
+
+  /** A batch commits only with time to spare. The general path knows what will do with less. */
+  void requireTimeToCommit() {
+    if (budget.deadline().remainingNanos() < TimeLimits.LEAST_FOR_COMMIT.toNanos()) {
+      throw new MissedException(Miss.TROUBLE);
+    }
+    budget.requireTimeToCommit();
   }
 
   private void endStep() {
@@ -336,11 +368,12 @@ public final class Desk implements ClientRequest.Meanings {
 
   private void commit(ClientRequest request) {
     Round round = round();
+    requireTimeToCommit();
     arrive(request);
     keepStatements(request);
     Committing.Submitted submitted = null;
     try {
-      submitted = transaction.submitAtOnce();
+      submitted = budget.computing(transaction::submitAtOnce);
     } finally {
       if (submitted == null) {
         forgetStatements(request);
@@ -352,7 +385,7 @@ public final class Desk implements ClientRequest.Meanings {
     round.await(new BatchedCommit(this, request, submitted), this);
   }
 
-  static Miss reasonFor(RuntimeException failure) {
+  static Miss reasonFor(Throwable failure) {
     if (failure instanceof MissedException missed) {
       return missed.reason;
     }
@@ -475,11 +508,12 @@ public final class Desk implements ClientRequest.Meanings {
     transaction.modes().noteQueried();
   }
 
+  /** The unnamed one waits for the reply, since a request that runs again needs the old one. */
   void keepStatements(ClientRequest request) {
     request.closed.forEach(statements::close);
     try {
       for (ClientRequest.Part part : request.parts) {
-        if (part.parsedAs != null) {
+        if (part.parsedAs != null && !part.parsedAs.isEmpty()) {
           statements.put(part.parsedAs, requireNonNull(part.statement));
         }
       }
@@ -491,7 +525,7 @@ public final class Desk implements ClientRequest.Meanings {
 
   void forgetStatements(ClientRequest request) {
     for (ClientRequest.Part part : request.parts) {
-      if (part.parsedAs != null) {
+      if (part.parsedAs != null && !part.parsedAs.isEmpty()) {
         statements.close(part.parsedAs);
       }
     }
@@ -536,6 +570,9 @@ public final class Desk implements ClientRequest.Meanings {
     request.closed.forEach(_ -> replies.closeComplete());
     for (ClientRequest.Part part : request.parts) {
       if (part.parsedAs != null) {
+        if (part.parsedAs.isEmpty()) {
+          statements.put("", requireNonNull(part.statement));
+        }
         replies.parseComplete();
       }
       if (part.isBound) {
@@ -583,7 +620,7 @@ public final class Desk implements ClientRequest.Meanings {
     if (connection.hasNext()) {
       return true;
     }
-    connection.lendOn();
+    rest();
     return false;
   }
 

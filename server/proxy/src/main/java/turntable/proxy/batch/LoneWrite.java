@@ -38,6 +38,7 @@ final class LoneWrite extends BatchedWrite {
 
   @Override
   WriteBatch.Ticket open() {
+    desk.requireTimeToCommit();
     id = links.openWrite(pointOfRun().position());
     return new WriteBatch.Lone(id);
   }

@@ -70,7 +70,7 @@ final class ReadSender {
 
   void send() {
     isSending = false;
-    toSend.forEach(this::send);
+    toSend.forEach((to, reads) -> Strand.runApart(() -> send(to, reads)));
     toSend.clear();
   }
 

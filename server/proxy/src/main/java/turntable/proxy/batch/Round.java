@@ -45,6 +45,7 @@ final class Round {
   private final boolean urgent;
   private final ReadSender reads;
   private final WriteSender writes;
+  private final BriefWork brief = new BriefWork();
 
   private List<Desk> arrived = new ArrayList<>();
   private List<BatchedStatement> admitted = new ArrayList<>();
@@ -91,10 +92,7 @@ final class Round {
     List<Desk> desks = arrived;
     arrived = new ArrayList<>();
     for (Desk desk : desks) {
-      BatchedStatement statement = desk.read();
-      if (statement != null) {
-        step(statement, this::admit);
-      }
+      Strand.runApart(() -> read(desk));
     }
     isAsked = false;
     List<BatchedStatement> statements = admitted;
@@ -104,7 +102,17 @@ final class Round {
       statements.removeIf(this::waitsForItsLike);
     }
     if (!statements.isEmpty()) {
+      // First, so that they are given back in time whatever else goes wrong.
+      groups.add(new Group(statements, System.nanoTime()));
+      keepTicking();
       start(statements);
+    }
+  }
+
+  private void read(Desk desk) {
+    BatchedStatement statement = desk.read(brief);
+    if (statement != null) {
+      step(statement, this::admit);
     }
   }
 
@@ -115,7 +123,7 @@ final class Round {
     }
     try {
       work.accept(statement);
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | StackOverflowError failure) {
       Miss reason = Desk.reasonFor(failure);
       if (!statement.hasEnded) {
         statement.giveBack(reason, false);
@@ -217,8 +225,6 @@ final class Round {
       askForPoint(asking, asked);
     }
     send();
-    groups.add(new Group(statements, System.nanoTime()));
-    keepTicking();
   }
 
   private void askForPoint(List<BatchedStatement> statements, LongSet asked) {
@@ -295,11 +301,20 @@ final class Round {
 
   /** Gives back the statements that are cancelled or overdue, or whose node is silent. */
   private void tick() {
+    Strand.runApart(() -> exchanges.removeIf(BatchExchange::tend));
     long now = System.nanoTime();
-    exchanges.removeIf(BatchExchange::tend);
-    commits.removeIf(commit -> commit.tend(now));
+    Strand.runApart(() -> commits.removeIf(commit -> commit.tend(now)));
+    Strand.runApart(() -> tendStatements(now));
+    isTicking = false;
+    if (!(exchanges.isEmpty() && commits.isEmpty() && queued.isEmpty() && groups.isEmpty())) {
+      keepTicking();
+    }
+  }
+
+  private void tendStatements(long now) {
     queued.removeIf(statement -> {
-      if (!statement.hasEnded && statement.nanosAt(now) > LONGEST_QUEUED_NANOS) {
+      if (!statement.hasEnded
+          && (statement.nanosAt(now) > LONGEST_QUEUED_NANOS || statement.isLateAt(now))) {
         statement.giveBack(Miss.TROUBLE, true);
       }
       return endsFor(statement, now, false);
@@ -314,10 +329,6 @@ final class Round {
       }
       return group.statements().isEmpty();
     });
-    isTicking = false;
-    if (!(exchanges.isEmpty() && commits.isEmpty() && queued.isEmpty() && groups.isEmpty())) {
-      keepTicking();
-    }
   }
 
   private static boolean isOverdue(BatchedStatement statement, long nanos) {
@@ -326,7 +337,7 @@ final class Round {
 
   /** Returns whether it has ended, now or before. */
   private boolean endsFor(BatchedStatement statement, long now, boolean overdue) {
-    if (!statement.hasEnded && (statement.isCancelled(now) || overdue)) {
+    if (!statement.hasEnded && (statement.isCancelled(now) || overdue || statement.isLateAt(now))) {
       statement.giveBack(Miss.TROUBLE, false);
     }
     return statement.hasEnded;

@@ -50,6 +50,11 @@ final class StagedWrite extends BatchedWrite {
 
   @Override
   void take(Reply.Written reply) {
+    // Only the general path fetches the rest.
+    if (reply.returned().more()) {
+      decision.odds.wasted();
+      throw new MissedException(Miss.SIZE);
+    }
     written = reply;
     goOn();
   }

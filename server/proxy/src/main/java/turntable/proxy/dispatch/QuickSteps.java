@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
@@ -113,7 +114,8 @@ public final class QuickSteps {
 
   /** This waits. Its locks can be freed only once it has stopped taking them. */
   public void undoWrite(WriteBatch.Staged write, Member writer, CompletableFuture<Reply> reply) {
-    if (!reply.isDone() || reply.isCompletedExceptionally()) {
+    if (reply.state() != Future.State.SUCCESS
+        || (reply.resultNow() instanceof Reply.Written written && written.returned().more())) {
       links
           .transport()
           .send(writer.address(), EngineProtocol.CANCEL, new EngineProtocol.Id(write.id()));
@@ -126,6 +128,6 @@ public final class QuickSteps {
   /** Null, with nothing sent, unless it can be submitted as it stands. */
   public Committing.@Nullable Submitted commit(List<EntryChange> readConditions) {
     work.protectReadsBy(readConditions);
-    return new Committing(links, owner, work, new RetryBudget()).submitIfSealed();
+    return new Committing(links, owner, work, RetryBudget.current()).submitIfSealed();
   }
 }

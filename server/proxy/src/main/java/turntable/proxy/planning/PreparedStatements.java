@@ -58,7 +58,7 @@ public final class PreparedStatements {
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
-    if (byName.size() >= MAX_STATEMENTS) {
+    if (!name.isEmpty() && byName.size() >= MAX_STATEMENTS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can hold at most " + MAX_STATEMENTS + " prepared statements");

@@ -218,6 +218,7 @@ final class Conversation {
   /** Undoes the failed work, and gives the error that tells the truth about what remains. */
   private SqlException fail(Throwable failure) {
     effect.hearOf(failure);
+    desk.noteFailure();
     connection.throwIfAborted();
     SqlException error = effect.explain(Errors.asSeenBy(session, Errors.forClient(failure)));
     dropCancel();

@@ -11,6 +11,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -20,9 +21,12 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import org.postgresql.core.SocketFactoryFactory;
 import turntable.client.Endpoint;
+import turntable.system.EmbeddedCluster;
 
 /** A client that sends whatever messages it is told to, and puts the replies in words. */
 final class RawClient implements AutoCloseable {
@@ -45,7 +49,11 @@ final class RawClient implements AutoCloseable {
 
   /** Connects, and sends nothing. */
   RawClient(int port) throws IOException {
-    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    // The driver's sockets also work in virtual time.
+    socket =
+        EmbeddedCluster.unchecked(() -> SocketFactoryFactory.getSocketFactory(new Properties()))
+            .createSocket();
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     socket.setTcpNoDelay(true);
     in = new DataInputStream(socket.getInputStream());

@@ -100,7 +100,7 @@ public final class Pipe extends Socket {
 
       @Override
       public int read(byte[] into, int offset, int length) {
-        if (!awaitBytes()) {
+        if (length > 0 && !awaitBytes()) {
           return -1;
         }
         int count = Math.min(length, received.readableBytes());

@@ -20,7 +20,6 @@ import turntable.engineapi.CatalogFull;
 import turntable.engineapi.PendingFinish;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
-import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.fleet.Links;
@@ -155,7 +154,7 @@ public final class Committing {
                   commit,
                   traces(),
                   contended ? noticesOf(finish) : List.of(),
-                  Deadline.after(TimeLimits.COMMIT));
+                  budget.deadline().atMost(TimeLimits.COMMIT));
     }
 
     public CompletableFuture<?> outcome() {

@@ -7,6 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.net.Deadline;
@@ -148,23 +149,33 @@ public final class RetryBudget implements AutoCloseable {
     ScopedValue.where(CURRENT, this).run(work);
   }
 
+  /** As {@link #during}, for work with a result. */
+  public <T extends @Nullable Object> T computing(Supplier<T> work) {
+    return ScopedValue.where(CURRENT, this).call(work::get);
+  }
+
   /** That of this thread's statement, or a new one for work that no client waits for. */
   public static RetryBudget current() {
     return CURRENT.isBound() ? CURRENT.get() : new RetryBudget();
   }
 
   /** Starts a step that may wait. Steps may nest. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the statement's thread writes.
   public static RetryBudget resume() {
     RetryBudget budget = current();
-    if (budget.openSteps == 0) {
-      long now = System.nanoTime();
-      budget.endGap(now);
-      budget.lastGotOn = now;
-      budget.retries = 0;
-    }
-    budget.openSteps++;
+    budget.openStep();
     return budget;
+  }
+
+  /** As {@link #resume}, for a thread that serves many sessions. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the statement's thread writes.
+  public void openStep() {
+    if (openSteps == 0) {
+      long now = System.nanoTime();
+      endGap(now);
+      lastGotOn = now;
+      retries = 0;
+    }
+    openSteps++;
   }
 
   private void endGap(long now) {
