@@ -51,6 +51,9 @@ record Departure(
       leases.close();
       return;
     }
+    if (fleet.shareOf(self) == Fleet.SETTLED && ranksFirstUnderItsName(fleet) && hasPeer()) {
+      leave.giveNotice();
+    }
     // A namesake has taken the tables in waves already.
     boolean replaced = peers().anyMatch(peer -> peer.name().equals(self.name()));
     for (int share = Math.min(fleet.shareOf(self), Fleet.WHOLE_SHARE) - STEP;
@@ -74,6 +77,11 @@ record Departure(
     }
     passTablesOn();
     leave.go();
+  }
+
+  /** Otherwise it has no tables, and a smaller share would bring them back to it. */
+  private boolean ranksFirstUnderItsName(Fleet fleet) {
+    return self.equals(fleet.writer(services.engine(), 0, node -> node.name().equals(self.name())));
   }
 
   private Stream<Member> peers() {

@@ -92,6 +92,11 @@ public final class EmbeddedCluster implements Server {
     nodes.stop(name);
   }
 
+  /** Stops it as {@code node stop} does. */
+  public void leave(String name) {
+    nodes.leave(name);
+  }
+
   @Override
   public Map<String, String> environment() {
     return unchecked(directory::environment);

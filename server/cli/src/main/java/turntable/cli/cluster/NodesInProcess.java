@@ -57,6 +57,12 @@ public final class NodesInProcess implements AutoCloseable {
     Optional.ofNullable(running.remove(name)).ifPresent(Node::close);
   }
 
+  /** Stops it once it has handed its work over. */
+  public void leave(String name) {
+    Optional.ofNullable(running.get(name)).ifPresent(node -> node.leave(_ -> {}));
+    stop(name);
+  }
+
   @Override
   public void close() {
     names.reversed().forEach(this::stop);

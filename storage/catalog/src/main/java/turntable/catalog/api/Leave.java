@@ -25,6 +25,11 @@ public record Leave(Catalog catalog, Member self) {
     }
   }
 
+  /** Moves no table, but has its peers ask for the locks of any that they are sent from now on. */
+  public void giveNotice() {
+    announce(Fleet.WHOLE_SHARE);
+  }
+
   /** From now on it gets work only if no other node can do it. */
   public void standAside() {
     announce(0);

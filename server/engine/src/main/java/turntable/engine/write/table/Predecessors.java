@@ -65,7 +65,7 @@ final class Predecessors {
 
   /** The answers of those that give one. With {@code flipped}, the other engine is asked too. */
   List<EngineProtocol.HandOver> ask(EngineProtocol.Successor successor, boolean flipped) {
-    Fleet fleet = services.catalog().fleet();
+    Fleet fleet = fleetFor(successor.tableId());
     List<Member> nodes = peers(fleet, successor.tableId());
     Member other =
         flipped
@@ -75,6 +75,25 @@ final class Predecessors {
       nodes.add(other);
     }
     return ask(nodes, successor);
+  }
+
+  /** A table that seems to be another's may be this node's in a fleet that its sender has seen. */
+  private Fleet fleetFor(long tableId) {
+    Fleet known = services.catalog().fleet();
+    return onlyStandsIn(known, tableId)
+        ? services
+            .catalog()
+            .currentFleet(Deadline.after(TimeLimits.SILENCE))
+            .exceptionally(_ -> known)
+            .join()
+        : known;
+  }
+
+  private boolean onlyStandsIn(Fleet fleet, long tableId) {
+    return !isFor(fleet, tableId)
+        && !fleet.limpsAt(self)
+        && !fleet.isSharingOut(services.engine())
+        && memberAt(self) != null;
   }
 
   /**
@@ -120,10 +139,7 @@ final class Predecessors {
   private List<Member> nextInRank(Fleet fleet, long tableId) {
     List<Member> peers = new ArrayList<>(PEERS_ASKED + 1);
     boolean limps = fleet.limpsAt(self);
-    if (!isFor(fleet, tableId)
-        && !limps
-        && !fleet.isSharingOut(services.engine())
-        && memberAt(self) != null) {
+    if (onlyStandsIn(fleet, tableId)) {
       return peers;
     }
     for (int rank = 0; rank < PEERS_ASKED; rank++) {
@@ -208,7 +224,7 @@ final class Predecessors {
       taken.remove(successor.tableId());
     }
     boolean wasSettled = settled.passed();
-    long fleetVersion = services.catalog().fleet().version();
+    Fleet fleet = services.catalog().fleet();
     Deadline giveUp =
         silent.computeIfAbsent(node.address(), _ -> Deadline.after(TimeLimits.SILENCE));
     CompletableFuture<EngineProtocol.HandOver> reply =
@@ -218,7 +234,9 @@ final class Predecessors {
             .whenComplete((answer, _) -> {
               silent.remove(node.address());
               if (wasSettled && answer != null && successor.address().equals(self)) {
-                note(node, fleetVersion, answer.standsInFor());
+                // The node may have answered before it heard that tables are moving.
+                boolean moving = fleet.isSharingOut(services.engine());
+                note(node, fleet.version(), moving ? null : answer.standsInFor());
               }
             });
     return () -> {
