@@ -91,7 +91,7 @@ final class Confirmations {
       if (mishaps != null && !freeReleased(cause.stepsOf(holder), mishaps)) {
         List<Integer> steps = cause.stepsOf(holder);
         boolean unknownToOwner = !steps.isEmpty() && mishaps.unanswered().containsAll(steps);
-        (outOfOrder || unknownToOwner ? byFailure : kept).add(owner);
+        (outOfOrder || unknownToOwner ? byFailure : kept).add(Holder.partyOf(owner));
       }
     }
     ready.add(

@@ -41,11 +41,12 @@ final class Deadlocks {
   }
 
   static Edge edge(long id, long waiter, long companion, Waiting.Blockers blockers) {
-    return new Edge(waiter, companion, ids(blockers.holders()), ids(blockers.ahead()), id);
+    return new Edge(
+        Holder.partyOf(waiter), companion, ids(blockers.holders()), ids(blockers.ahead()), id);
   }
 
   private static long[] ids(List<Holder> holders) {
-    return holders.stream().mapToLong(holder -> holder.transaction).toArray();
+    return holders.stream().mapToLong(holder -> Holder.partyOf(holder.transaction)).toArray();
   }
 
   /** The waits that proxies have reported here. */

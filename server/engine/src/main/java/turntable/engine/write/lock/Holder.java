@@ -65,6 +65,12 @@ public final class Holder {
   /** The transactions whose locks do not keep it off. */
   volatile Collection<Long> lenders = List.of();
 
+  /** Whether it is a batch whose commits this node sends, and so after all that it has sent. */
+  volatile boolean commitsFromHere;
+
+  /** Whether its glances only keep others from committing before those that it has sent. */
+  volatile boolean onlyOrdersCommits;
+
   /** Whether it has been told that its turn is near, since it last joined a queue. */
   boolean inGroup;
 
@@ -85,6 +91,19 @@ public final class Holder {
   public Holder(long transaction, Address caller) {
     this.transaction = transaction;
     this.caller = caller;
+  }
+
+  /**
+   * The owner of a batch's locks at its second writer. Either writer's locks can pass to the
+   * other's node, where the end of one must not free those of the other.
+   */
+  public static long guestOf(long batch) {
+    return -batch;
+  }
+
+  /** Who an owner is in a cycle of waits, where a batch is one on both its writers. */
+  public static long partyOf(long owner) {
+    return Math.abs(owner);
   }
 
   /** Its client may already know that it is over, so even NOWAIT waits for its locks. */
@@ -117,6 +136,15 @@ public final class Holder {
       inGroup = true;
       requireNonNull(whenNear).run();
     }
+  }
+
+  public void setCommitsFromHere(boolean commitsFromHere) {
+    this.commitsFromHere = commitsFromHere;
+  }
+
+  /** For a batch that has sent its commits. The later batches of this node may pass its glances. */
+  public void onlyOrderCommits() {
+    onlyOrdersCommits = true;
   }
 
   /** For a batch of pieces, which may use what is locked for its lane. */

@@ -223,7 +223,10 @@ final class Lock {
   private boolean keepsOff(Hold hold, Holder holder, LockMode mode) {
     if (hold.holder == holder
         || !hold.mode.blocks(mode)
-        || holder.lenders.contains(hold.holder.transaction)) {
+        || holder.lenders.contains(hold.holder.transaction)
+        || (hold.mode == LockMode.GLANCE
+            && hold.holder.onlyOrdersCommits
+            && holder.commitsFromHere)) {
       return false;
     }
     OptionalLong reserved = hold.holder.reservedSince;

@@ -334,7 +334,7 @@ public final class Waits {
                                 new EngineProtocol.LockWait(
                                     wait.tableId,
                                     wait.job.owner(),
-                                    holder.transaction,
+                                    Holder.partyOf(holder.transaction),
                                     Duration.ofNanos(wait.nanos()).toMillis(),
                                     wait.job.terms().session(),
                                     wait.cause.isTableLock()))))

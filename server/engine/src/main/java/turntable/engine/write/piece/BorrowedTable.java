@@ -69,6 +69,7 @@ final class BorrowedTable {
 
   private final Set<RowKey> keptGlances = new HashSet<>(0);
   private final @Nullable GuestLine line;
+  private boolean isolatesGlances;
 
   /** By primary key, all that was there before the batch, once a lock keeps it so. */
   private @Nullable Map<RowKey, @Nullable Row> stored;
@@ -137,7 +138,7 @@ final class BorrowedTable {
   }
 
   /** Keeps the batch's later pieces from changing these keys, or with {@code all} any. */
-  void bar(Set<RowKey> keys, boolean all) {
+  void bar(List<RowKey> keys, boolean all) {
     keys.forEach(key -> slotOf(key).barred |= LockMode.GLANCE.blocked());
     whole.barred |= all ? LockMode.SHARE.blocked() : 0;
   }
@@ -256,8 +257,10 @@ final class BorrowedTable {
     kept.merge(key, mode, LockMode::and);
   }
 
-  void keepGlance(RowKey key) {
+  /** Unless it is {@code isolated}, the later batches of this node may change the key. */
+  void keepGlance(RowKey key, boolean isolated) {
     keptGlances.add(key);
+    isolatesGlances |= isolated;
   }
 
   /** From now on the locks that are kept pass on at a flip. */
@@ -368,6 +371,9 @@ final class BorrowedTable {
             key,
             LockMode.GLANCE,
             (held, glance) -> held.covers(glance) ? held : LockMode.FOR_SHARE));
+    if (!isolatesGlances) {
+      locking.holder().onlyOrderCommits();
+    }
     locking.keepOnly(kept);
     writer().gate().leave(locking.transaction().id());
   }

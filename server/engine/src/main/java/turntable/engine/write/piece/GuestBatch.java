@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
+import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Places;
 import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.rows.Version;
@@ -54,7 +55,7 @@ final class GuestBatch {
   GuestBatch(PieceContext context, Map<Long, GuestLine> lines, long id) {
     this.context = context;
     this.lines = lines;
-    this.batch = new BatchRuns(context, new Loan(context, id, null));
+    this.batch = new BatchRuns(context, Loan.ofGuest(context, id));
   }
 
   /** It takes no monitor, so that the batch's end can interrupt it. */
@@ -115,7 +116,7 @@ final class GuestBatch {
   }
 
   private long id() {
-    return batch.loan().id();
+    return batch.loan().batch();
   }
 
   private GuestLine join(Partnership.Turn turn) {
@@ -132,7 +133,10 @@ final class GuestBatch {
     joined.noteSent(turn.follows());
     batch
         .loan()
-        .borrowFrom(Stream.concat(turn.lenders().stream(), joined.batches().stream()).toList());
+        .borrowFrom(
+            Stream.concat(turn.lenders().stream(), joined.batches().stream())
+                .map(Holder::guestOf)
+                .toList());
     batch.loan().follow(joined);
     return joined;
   }
@@ -189,6 +193,9 @@ final class GuestBatch {
    * Frees the locks, once the tables show what they guarded. Returns how many steps were committed.
    */
   synchronized long end(Partnership.End end) {
+    if (over) {
+      return 0;
+    }
     over = true;
     long position = runs.isEmpty() ? 0 : EngineProtocol.Finish.IN_DOUBT;
     Map<Long, EngineProtocol.Made> newest = new HashMap<>();

@@ -55,11 +55,21 @@ public final class GuestBatches {
   /** Frees the locks of the batches whose leaders have fallen silent. It does not block. */
   public void sweep() {
     batches.forEach((id, open) -> {
-      if (open.busy() == 0 && open.silentAfter().passed() && batches.remove(id, open)) {
-        Thread.startVirtualThread(
-            () -> open.work().end(new Partnership.End(id, List.of(), true, false)));
+      if (open.busy() == 0
+          && open.silentAfter().passed()
+          && batches.replace(id, open, heard(open.work(), 1))) {
+        Thread.startVirtualThread(() -> giveUp(id, open.work()));
       }
     });
+  }
+
+  /** It stays listed meanwhile, or a late turn would take locks under the owner that is ending. */
+  private void giveUp(long id, GuestBatch work) {
+    try {
+      var _ = work.end(new Partnership.End(id, List.of(), true, false));
+    } finally {
+      batches.computeIfPresent(id, (_, open) -> open.work().equals(work) ? null : open);
+    }
   }
 
   private GuestBatch open(long id) {

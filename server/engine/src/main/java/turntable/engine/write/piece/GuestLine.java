@@ -53,7 +53,7 @@ final class GuestLine {
   }
 
   void join(Loan batch) {
-    loans.put(batch.id(), batch);
+    loans.put(batch.batch(), batch);
   }
 
   List<Long> batches() {

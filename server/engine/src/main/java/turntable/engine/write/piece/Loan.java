@@ -59,8 +59,7 @@ final class Loan {
     this(context, context.services().ids().next(), partner);
   }
 
-  /** A batch has the same id on both its writers, so that a deadlock through it can be found. */
-  Loan(PieceContext context, long id, @Nullable Address partner) {
+  private Loan(PieceContext context, long id, @Nullable Address partner) {
     this.context = context;
     this.barred = new HashSet<>(0);
     this.partner = new Partner(context.services().transport(), partner, id);
@@ -75,6 +74,11 @@ final class Loan {
     this.lenders = real.lenders;
     this.barred = real.barred;
     this.reach = Reach.TRIED;
+  }
+
+  /** For this node's part in a batch that another leads. */
+  static Loan ofGuest(PieceContext context, long batch) {
+    return new Loan(context, Holder.guestOf(batch), null);
   }
 
   /** For runs that only show which lock they would meet. It has this one's, and ends with it. */
@@ -145,8 +149,14 @@ final class Loan {
     return barred;
   }
 
+  /** That of its locks' owner. */
   long id() {
     return owner.id();
+  }
+
+  /** The same on both writers of a batch. */
+  long batch() {
+    return Holder.partyOf(id());
   }
 
   Partner partner() {
@@ -171,6 +181,7 @@ final class Loan {
     Holder holder = owner.holderIn(writer);
     holder.borrow();
     holder.borrowFrom(lenders);
+    holder.setCommitsFromHere(id() == batch());
     return holder;
   }
 

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +40,6 @@ final class PieceTable {
   /** By key, the id of each row that it has locked as a parent. */
   private final Map<RowKey, Long> parents = new HashMap<>(0);
 
-  private final List<RowKey> missingParents = new ArrayList<>(0);
-
   private final List<Change> changes = new ArrayList<>();
   private long rowDelta;
   private String operation = StagedPart.LOCK;
@@ -52,8 +48,8 @@ final class PieceTable {
   private boolean isolated;
   private boolean scanned;
 
-  /** For one that is isolated, the keys whose rows or absence it has read. */
-  private final Set<RowKey> glanced = new HashSet<>(0);
+  /** The keys whose rows or absence it has read. */
+  private final List<RowKey> glanced = new ArrayList<>(2);
 
   private @Nullable Change change;
   private Head.@Nullable Sealer sealer;
@@ -91,9 +87,7 @@ final class PieceTable {
     // A holder of EXCLUSIVE changes rows without locking them.
     inDoubt |= !table.tryLock(null, LockMode.ROW_SHARE) || !table.tryLock(key, LockMode.GLANCE);
     Row row = look(key);
-    if (isolated) {
-      glanced.add(key);
-    }
+    glanced.add(key);
     if (row == null || key.primary()) {
       seen.expect(key, RowKey.stampOf(row));
     }
@@ -171,18 +165,14 @@ final class PieceTable {
     return !changes.isEmpty();
   }
 
-  /**
-   * Only what it has seen counts then. A parent must stay missing until the outcome, or it could
-   * commit before the links whose rows the piece has shown.
-   */
+  /** Only what it has seen counts then, which includes the parents that it has found. */
   void rollBack() {
     changes.clear();
     written.clear();
     rowDelta = 0;
     operation = StagedPart.LOCK;
-    locks.clear();
+    locks.values().removeIf(mode -> mode != LockMode.FOR_KEY_SHARE);
     isolated = false;
-    missingParents.forEach(key -> locks.put(key, LockMode.GLANCE));
   }
 
   Map<RowKey, @Nullable Row> written() {
@@ -214,14 +204,20 @@ final class PieceTable {
         || parents.keySet().stream().anyMatch(key -> table.hasChanged(key, true));
   }
 
+  /**
+   * It may have read rows whose commits are on their way. Whatever else it has read must stay until
+   * then, or another node's change to that could commit first, and no version would have both.
+   */
   void keepUnwrittenLocks() {
     locks.forEach((key, mode) -> {
       if (!written.containsKey(key)) {
         table.keepUntilOutcome(key, mode);
       }
     });
-    if (isolated) {
-      glanced.stream().filter(key -> !written.containsKey(key)).forEach(table::keepGlance);
+    for (RowKey key : glanced) {
+      if (!written.containsKey(key)) {
+        table.keepGlance(key, isolated);
+      }
     }
   }
 
@@ -237,10 +233,6 @@ final class PieceTable {
     if (!written.containsKey(key)) {
       parents.put(key, row.id());
     }
-  }
-
-  void noteMissing(RowKey parent) {
-    missingParents.add(parent);
   }
 
   private boolean hasParent(RowKey key, @Nullable Row row) {
@@ -317,15 +309,17 @@ final class PieceTable {
   private Head.Sealer newSealer() {
     TableWriter writer = writer();
     byte[] encoded = writer.changes().encode(change());
+    // Only a new row's id goes unlisted, as nobody else can want it. Any other was looked up.
     long[] keys =
         written.keySet().stream()
-            .filter(key -> !key.primary() || writer.layout().hasPrimaryKey())
+            .filter(key ->
+                !key.primary() || writer.layout().hasPrimaryKey() || seen.keys().contains(key))
             .mapToLong(RowKey::hash)
             .toArray();
     return (base, chain, link) ->
         new Part(
             writer.tableId(),
-            target.head().route().engine(),
+            writer.engine(),
             writer.epoch(),
             writer.epoch(),
             writer.definedAt(),

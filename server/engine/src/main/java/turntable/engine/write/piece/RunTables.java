@@ -109,7 +109,6 @@ final class RunTables {
     Row unlocked = parents.findParent(key);
     unlocked = unlocked != null ? unlocked : parents.find(key);
     if (unlocked == null) {
-      parents.noteMissing(key);
       return false;
     }
     RowKey primary = layout.primaryKey(unlocked);

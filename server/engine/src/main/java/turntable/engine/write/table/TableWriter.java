@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Lineage;
 import turntable.catalog.api.Member;
@@ -38,6 +39,7 @@ public final class TableWriter {
 
   private final long id;
   private final long tableId;
+  private final Engine engine;
   private final long epoch;
   private final long definedAt;
   private final Layout layout;
@@ -68,6 +70,7 @@ public final class TableWriter {
     this.definedAt = target.head().definedAt();
     this.layout = new Layout(definition);
     this.changes = new Changes(services.tables(), tableId, layout);
+    this.engine = services.engine();
     this.epoch = target.head().route().epoch();
     this.locks = new Locks(() -> Lineage.begin(services.ids()), () -> isSuperseded(services));
     this.head = new Head(services, layout, changes, Version.of(target), this::noteLostLinks);
@@ -95,6 +98,11 @@ public final class TableWriter {
 
   public long tableId() {
     return tableId;
+  }
+
+  /** This node's, whatever a request says, so that the fence sees who has computed a part. */
+  public Engine engine() {
+    return engine;
   }
 
   public long epoch() {
