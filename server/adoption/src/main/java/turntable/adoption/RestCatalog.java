@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
@@ -22,6 +24,11 @@ import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTCatalogProperties;
@@ -66,6 +73,20 @@ final class RestCatalog implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Never the failure's own words, in which a server may quote the token that it refuses. */
+  static String reasonFor(RuntimeException failure) {
+    return switch (failure) {
+      case NotAuthorizedException _, ForbiddenException _ -> "it refused the keys";
+      case NoSuchTableException _ -> "the table does not exist there";
+      case NoSuchNamespaceException _ -> "the namespace does not exist there";
+      case CommitFailedException _ -> "the table changed meanwhile";
+      default ->
+          Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+              .map(each -> each.getClass().getSimpleName())
+              .collect(Collectors.joining(", caused by "));
+    };
   }
 
   /** Each table's namespace, and then its name. */

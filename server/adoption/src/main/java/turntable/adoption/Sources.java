@@ -138,11 +138,8 @@ final class Sources implements AutoCloseable {
     } catch (SqlException e) {
       throw e;
     } catch (RuntimeException e) {
-      Throwable cause = e.getCause();
       throw new SqlException(
-          SqlState.IO_ERROR,
-          "the catalog %s failed: %s%s"
-              .formatted(lake, e.getMessage(), cause == null ? "" : ": " + cause.getMessage()));
+          SqlState.IO_ERROR, "the catalog %s failed: %s".formatted(lake, RestCatalog.reasonFor(e)));
     }
   }
 

@@ -124,6 +124,13 @@ final class CommonTables {
     return outer.with(this);
   }
 
+  /** Whether a recursive term of this clause, or of an enclosing one, is being bound. */
+  boolean isInRound() {
+    CommonTables enclosing = outer.tables();
+    return open.stream().anyMatch(table -> table.seed != null)
+        || (enclosing != null && enclosing.isInRound());
+  }
+
   private void declare(Table table) {
     if (tables.put(table.written.name(), table) != null) {
       throw new SqlException(

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Sampling;
 import turntable.sql.function.SessionFunction;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -22,6 +23,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
@@ -82,7 +84,8 @@ final class FromBinder {
     return switch (item) {
       case FromItem.Named table -> tables.apply(table);
       case FromItem.Derived(var query, var lateral, var alias, var _) -> {
-        Plan plan = QueryBinder.bind(query, scope.with(lateral ? before : List.of()));
+        Plan rows = QueryBinder.bind(query, scope.with(lateral ? before : List.of()));
+        Plan plan = isSample(query) && scope.mayRunAgain() ? drawnOnce(rows) : rows;
         yield rows(plan, Range.aliased(alias, Field.of(plan.output())), lateral, scope);
       }
       case FromItem.FunctionRows functions -> SetFunctions.inFrom(functions, scope.with(before));
@@ -95,6 +98,20 @@ final class FromBinder {
         yield JoinBinder.bind(join, left, right, scope);
       }
     };
+  }
+
+  private static boolean isSample(Query query) {
+    return query.body() instanceof Query.Select select
+        && select.where() instanceof Expression.Infix drawn
+        && drawn.right() instanceof Expression.FunctionCall share
+        && share.name().name().equals(Sampling.SHARE);
+  }
+
+  /** A statement has one sample, which is kept only if it may be read again. */
+  private Plan drawnOnce(Plan sample) {
+    int id = scope.binding().newId();
+    return new Plan.With(
+        id, sample, new Plan.SharedScan(id, scope.binding().copies(sample.output())));
   }
 
   static Rows rows(Plan plan, Range range, boolean lateral, Scope scope) {

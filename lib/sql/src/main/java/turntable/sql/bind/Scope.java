@@ -56,6 +56,16 @@ record Scope(
                 table, Field.of(binding.columns(WriteTarget.definition(table).columns())))));
   }
 
+  /** Whether this query may run for each row of an enclosing one, or each round of a recursion. */
+  boolean mayRunAgain() {
+    for (Scope level = parent; level != null; level = level.parent) {
+      if (!level.ranges.isEmpty()) {
+        return true;
+      }
+    }
+    return tables != null && tables.isInRound();
+  }
+
   Scope in(Clause place) {
     return new Scope(binding, parent, block, ranges, place, tables);
   }

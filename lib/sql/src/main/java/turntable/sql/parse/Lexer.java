@@ -290,8 +290,7 @@ final class Lexer {
   }
 
   private SqlException error(String problem) {
-    return Tokens.errorNear(
-        problem, source.substring(start, Math.min(at, source.length())), position);
+    return Tokens.errorAt(problem, source, start, Math.min(at, source.length()), position);
   }
 
   private static boolean isNameStart(char c) {

@@ -353,11 +353,18 @@ final class Tokens {
     Token token = peek();
     return token.kind() == Kind.END
         ? syntaxError("syntax error at end of input", token.position())
-        : errorNear("syntax error", source.substring(token.start(), token.end()), token.position());
+        : errorAt("syntax error", source, token.start(), token.end(), token.position());
   }
 
   SqlException unsupported(String feature) {
     return SqlException.unsupported(feature).at(position());
+  }
+
+  /** Quotes that part of the source, unless it may be part of a connection string. */
+  static SqlException errorAt(String problem, String source, int start, int end, int position) {
+    return end > SecretText.connectionStart(source)
+        ? syntaxError(problem, position)
+        : errorNear(problem, source.substring(start, end), position);
   }
 
   static SqlException errorNear(String problem, String text, int position) {

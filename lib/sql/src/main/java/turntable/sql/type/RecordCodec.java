@@ -98,7 +98,7 @@ record RecordCodec(NamedType.@Nullable Row named, Map<Integer, SqlType> declared
     return out.toString();
   }
 
-  private static String quote(String text) {
+  static String quote(String text) {
     boolean plain =
         !text.isEmpty()
             && text.chars().noneMatch(c -> Texts.isSpace(c) || "\"\\(),".indexOf(c) >= 0);

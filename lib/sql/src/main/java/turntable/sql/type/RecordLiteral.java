@@ -2,12 +2,13 @@ package turntable.sql.type;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /** Splits the text of a record, such as {@code (1,"a b",)}, into those of its fields. */
-final class RecordLiteral {
+public final class RecordLiteral {
   private final String text;
   private int at;
 
@@ -15,7 +16,13 @@ final class RecordLiteral {
     this.text = text;
   }
 
-  static List<@Nullable String> split(String text, int count) {
+  public static String join(List<@Nullable String> fields) {
+    return fields.stream()
+        .map(field -> field == null ? "" : RecordCodec.quote(field))
+        .collect(Collectors.joining(",", "(", ")"));
+  }
+
+  public static List<@Nullable String> split(String text, int count) {
     return new RecordLiteral(text).fields(count);
   }
 

@@ -30,8 +30,8 @@ import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.SecretText;
 import turntable.sql.schema.Relation;
-import turntable.sql.type.Texts;
 
 /** One client's state. */
 public final class Session implements AdvisoryLocks.Holder {
@@ -564,16 +564,7 @@ public final class Session implements AdvisoryLocks.Holder {
     temporary.abandon();
   }
 
-  /** Whatever follows the word might be a secret. */
   private static String shown(String query) {
-    String start = query.substring(0, Math.min(query.length(), MAX_SHOWN_QUERY_LENGTH));
-    String shown = upTo("password", start);
-    // A subscription's password may also stand in a URI.
-    return Texts.lower(shown).contains("subscription") ? upTo("connection", shown) : shown;
-  }
-
-  private static String upTo(String word, String query) {
-    int at = Texts.lower(query).indexOf(word);
-    return at < 0 ? query : query.substring(0, at + word.length()) + " ...";
+    return SecretText.shown(query.substring(0, Math.min(query.length(), MAX_SHOWN_QUERY_LENGTH)));
   }
 }

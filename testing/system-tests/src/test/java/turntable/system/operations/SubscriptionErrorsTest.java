@@ -43,6 +43,32 @@ class SubscriptionErrorsTest extends SubscriptionFixture {
         .hasMessageNotContaining("hush");
   }
 
+  @Test
+  void aSlipInTheStatementShowsNoPassword() throws Exception {
+    String uri = "postgresql://app:hush@127.0.0.1:1/app";
+    try (Connection own = cluster.connect()) {
+      for (String slip :
+          List.of(
+              "CREATE SUBSCRIPTION s CONNECTION 'port=1 password='hush'' PUBLICATION p",
+              "CREATE SUBSCRIPTION s CONNECTION \"%s\" PUBLICATION p",
+              "CREATE /* new */ SUBSCRIPTION s CONNECTION '%s PUBLICATION p",
+              "CREATE SUBSCRIPTION s CONECTION '%s' PUBLICATION p",
+              "ALTER SUBSCRIPTION s 'app:hush@127.0.0.1:1'",
+              "CREATE SUBSCRIPTON s CONNECTION '%s",
+              "DO $$ BEGIN CREATE SUBSCRIPTION s CONNECTION \"%s\" PUBLICATION p; END $$",
+              "DO $$ DECLARE u text := '%s'; BEGIN EXECUTE 'ALTER SUBSCRIPTION s ' || quote_literal(u); END $$")) {
+        try (Statement statement = own.createStatement()) {
+          statement.setEscapeProcessing(false);
+          assertThatThrownBy(() -> statement.execute(slip.formatted(uri)))
+              .hasFieldOrPropertyWithValue("SQLState", "42601")
+              .hasMessageNotContaining("hush");
+        }
+        assertThat(ask(cluster, "SELECT query FROM pg_stat_activity WHERE pid <> pg_backend_pid()"))
+            .doesNotContain("hush");
+      }
+    }
+  }
+
   /** Both subscriptions are disabled, so no string is ever dialled. */
   @Test
   void aConnectionStringIsMalformedIfPostgreSqlSaysSo() throws Exception {

@@ -55,18 +55,18 @@ public final class Columns {
   }
 
   public void add(AddColumn add) {
-    Item table = table();
-    TableDraft draft = TableDraft.of(editor, table);
     String name = add.column().name();
-    if (draft.findColumn(name) != null) {
+    if (TableDraft.of(editor, table()).findColumn(name) != null) {
       editor.skip(
           add.ifNotExists(),
           new SqlException(
               SqlState.DUPLICATE_COLUMN,
-              "column \"" + name + "\" of relation \"" + table.name() + "\" already exists"));
+              "column \"" + name + "\" of relation \"" + table().name() + "\" already exists"));
       return;
     }
-    FieldReaders.requireNoMakers(table, editor);
+    RowMakers.addField(table(), editor);
+    Item table = table();
+    TableDraft draft = TableDraft.of(editor, table);
     if (add.column().identity() != null
         && !new PartitionTree(editor.entries(), table).partitions().isEmpty()) {
       throw new SqlException(
@@ -138,7 +138,6 @@ public final class Columns {
       return;
     }
     requireNoPartitionKey(column, "drop");
-    FieldReaders.requireNoMakers(table(), editor);
     Drops.drop(List.of(new Part.Column(table(), column)), drop.cascade(), editor);
   }
 
@@ -271,6 +270,7 @@ public final class Columns {
       TableColumn retyped = retyped(column, set);
       draft.put(retyped);
       keepsRows &= Widening.keepsRows(column.type(), retyped.type()) && onlyCasts(set);
+      RowMakers.requireNoneToRetype(table(), editor);
       fieldChecks.addAll(FieldReaders.checksToRetest(table(), column, editor));
       if (set.using() != null) {
         computed.put(column.id(), "(" + set.using().text() + "\n)");

@@ -133,6 +133,7 @@ public final class Drops {
       }
     }
     for (Part.Column each : set.all(Part.Column.class)) {
+      RowMakers.dropField(editor.get(each.item().id()), each.column(), editor);
       TableDraft draft = TableDraft.of(editor, editor.get(each.item().id()));
       draft.removeColumn(each.column());
       draft.save();

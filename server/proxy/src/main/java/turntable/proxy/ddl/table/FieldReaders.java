@@ -11,7 +11,6 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.SqlException;
 import turntable.sql.schema.Definition.TableColumn;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.NamedType;
@@ -51,34 +50,6 @@ final class FieldReaders {
       }
     }
     return parts;
-  }
-
-  /**
-   * A stored cast makes a row field by field, so it would fail or mean another with new columns.
-   */
-  static void requireNoMakers(Item table, Editor editor) {
-    for (Item member : new PartitionTree(editor.entries(), table).members().toList()) {
-      long type = ObjectIds.rowType(member.id());
-      for (Item user : editor.entries().naming(type).toList()) {
-        if (user.rel()
-            .trees()
-            .flatMap(tree -> tree.all(Expression.Cast.class))
-            .anyMatch(cast -> cast.type().name().id() == type && hasFields(cast.operand()))) {
-          throw SqlException.unsupported(
-              "adding or dropping a column of a table whose rows %s makes by a cast"
-                  .formatted(new Part.Whole(user).describe(editor)));
-        }
-      }
-    }
-  }
-
-  private static boolean hasFields(Expression operand) {
-    return switch (operand) {
-      case Expression.Literal literal ->
-          literal.kind() != Expression.LiteralKind.NULL && !literal.text().equals("{}");
-      case Expression.ArrayOf array -> !array.elements().isEmpty();
-      default -> true;
-    };
   }
 
   private static Stream<StoredTree> defaultsOf(Item item) {

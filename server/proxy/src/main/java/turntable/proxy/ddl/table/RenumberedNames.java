@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
-import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.type.TypeUsers;
 import turntable.sql.schema.Definition;
@@ -37,15 +36,12 @@ final class RenumberedNames {
     RenumberedNames names = new RenumberedNames(editor);
     names.note(table);
     indexes.forEach(names::note);
-    names.newIds.keySet().stream()
-        .flatMap(id -> Stream.concat(editor.entries().naming(id), editor.entries().dependents(id)))
-        .flatMap(names::withCopies)
-        .filter(
-            user -> user.kind() != Entry.Kind.RECORD && user.object() instanceof StoredObject.Rel)
-        .map(Item::id)
-        .distinct()
-        .toList()
-        .forEach(names::renumberIn);
+    new TypeUsers(editor)
+        .followAll(
+            names.newIds.keySet().stream()
+                .flatMap(id ->
+                    Stream.concat(editor.entries().naming(id), editor.entries().dependents(id))),
+            names::following);
   }
 
   private void note(Item old) {
@@ -55,21 +51,6 @@ final class RenumberedNames {
     } else if (now != null) {
       newIds.put(ObjectIds.rowType(old.id()), ObjectIds.rowType(now.id()));
       newIds.put(ObjectIds.arrayType(old.id()), ObjectIds.arrayType(now.id()));
-    }
-  }
-
-  /** Whatever uses a domain has a copy of it. */
-  private Stream<Item> withCopies(Item user) {
-    return user.kind() == Entry.Kind.TYPE
-        ? Stream.concat(Stream.of(user), editor.entries().dependents(user.id()))
-        : Stream.of(user);
-  }
-
-  private void renumberIn(long id) {
-    Item user = editor.get(id);
-    new TypeUsers(editor).follow(user, this::following);
-    if (user.partition() != null) {
-      editor.noteRepartitioned(PartitionTree.of(user, editor.entries()).table());
     }
   }
 

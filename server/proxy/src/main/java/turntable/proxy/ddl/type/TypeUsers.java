@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.sql.schema.Definition;
@@ -40,6 +43,28 @@ final class TypeUsers {
             requireNonNull(editor.entries().schema(newer.schema())).id(), newer.name()),
         type.rel().with(new Definition.Type(newer.type())));
     of(type).forEach(user -> follow(user, object -> change.of((StoredObject.Rel) object)));
+  }
+
+  /** Changes each of these, and whatever has a copy of one that is a domain. */
+  public void followAll(Stream<Item> users, UnaryOperator<StoredObject> change) {
+    List<Long> ids =
+        users
+            .flatMap(user ->
+                user.kind() == Entry.Kind.TYPE
+                    ? Stream.concat(Stream.of(user), editor.entries().dependents(user.id()))
+                    : Stream.of(user))
+            .filter(user ->
+                user.kind() != Entry.Kind.RECORD && user.object() instanceof StoredObject.Rel)
+            .map(Item::id)
+            .distinct()
+            .toList();
+    for (long id : ids) {
+      Item user = editor.get(id);
+      follow(user, change);
+      if (user.partition() != null) {
+        editor.noteRepartitioned(PartitionTree.of(user, editor.entries()).table());
+      }
+    }
   }
 
   /** One that only names the type, and so has no copy, stays as it is. */
