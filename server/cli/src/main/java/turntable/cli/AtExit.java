@@ -18,6 +18,8 @@ public final class AtExit {
                 action.run();
               } catch (IOException e) {
                 System.err.println("turntable: " + e);
+              } catch (IllegalStateException e) {
+                System.err.println("turntable: " + e.getMessage());
               }
             }));
   }

@@ -59,7 +59,9 @@ final class BackupCommand implements Callable<Integer> {
     @Option(names = "--status", description = "Show how far the continuous backup has come.")
     private boolean status;
 
-    @Option(names = "--stop", description = "Stop the continuous backup. Its files stay.")
+    @Option(
+        names = "--stop",
+        description = "Copy the last commits, and stop the continuous backup. Its files stay.")
     private boolean stop;
   }
 
@@ -72,6 +74,9 @@ final class BackupCommand implements Callable<Integer> {
   @Option(names = "--json", description = "With --status, print JSON.")
   private boolean json;
 
+  @Option(names = "--force", description = "With --stop, do not wait for the last commits.")
+  private boolean force;
+
   @Mixin private S3Service s3 = new S3Service();
 
   @Override
@@ -81,6 +86,9 @@ final class BackupCommand implements Callable<Integer> {
     }
     if (json && !mode.status) {
       throw new IllegalArgumentException("--json needs --status");
+    }
+    if (force && !mode.stop) {
+      throw new IllegalArgumentException("--force needs --stop");
     }
     if (!mode.continuous
         && (retention != null
@@ -95,7 +103,7 @@ final class BackupCommand implements Callable<Integer> {
     if (target != null) {
       continuity.start(target, s3, retention);
     } else if (mode.stop) {
-      continuity.stop();
+      continuity.stop(force);
     } else {
       return continuity.show(json) ? 0 : 1;
     }

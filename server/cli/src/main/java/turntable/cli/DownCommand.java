@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import turntable.cli.backup.Shutdown;
 
 @Command(name = "down", description = "Stop every node on this machine. The data stays.")
 final class DownCommand implements Callable<Integer> {
@@ -11,7 +12,7 @@ final class DownCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    where.cluster().down(System.out::println);
+    new Shutdown(where.cluster(), System.out::println).run();
     System.out.println("This machine's nodes are down.");
     return 0;
   }

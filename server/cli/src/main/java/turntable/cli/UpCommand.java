@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import turntable.cli.backup.Shutdown;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.LocalSize;
@@ -89,7 +90,7 @@ final class UpCommand implements Callable<Integer> {
     }
     size.spark().applyTo(directory);
     if (!detach) {
-      AtExit.run(() -> cluster.down(System.out::println));
+      AtExit.run(new Shutdown(cluster, System.out::println)::run);
     }
     try {
       cluster.up();

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +28,8 @@ import turntable.controlapi.ContinuousBackup;
 import turntable.controlapi.ContinuousBackup.Place;
 import turntable.controlapi.ContinuousBackup.Progress;
 import turntable.controlapi.ContinuousBackup.Reach;
-import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.RecordWriter;
 import turntable.net.Deadline;
-import turntable.net.Method;
-import turntable.net.RpcException;
-import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /** Starts, shows and stops a cluster's continuous backup. */
@@ -48,9 +43,6 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
 
   /** Longer than a change of leader or controller takes. */
   private static final Duration MAX_TROUBLE = Duration.ofSeconds(30);
-
-  private static final Duration MAX_LAST_COMMITS_WAIT = Duration.ofSeconds(5);
-  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   record Gap(String after, String before) {}
 
@@ -158,22 +150,15 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
   /** A first copy may take hours, so only lasting trouble ends the wait. */
   private static Reach awaitFirst(Transport transport, CatalogClient catalog) {
     long wanted = stillOrdered(catalog).definedAt();
-    Deadline patience = Deadline.after(MAX_TROUBLE);
-    while (true) {
-      Progress progress = ask(transport, catalog, wanted);
-      Reach reach = progress.reach();
-      if (reach != null && reach.position() >= wanted) {
-        return reach;
-      }
-      if (progress.problem() == null) {
-        patience = Deadline.after(MAX_TROUBLE);
-      } else if (patience.passed()) {
-        var _ = stillOrdered(catalog);
-        throw new IllegalStateException(
-            "the backup cannot be restored yet: %s. The cluster keeps trying until you run: turntable backup --stop"
-                .formatted(progress.problem()));
-      }
-      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+    try {
+      return new BackupWatch(transport, catalog, wanted)
+          .await(wanted, MAX_TROUBLE, BackupWatch.NO_LIMIT, () -> {});
+    } catch (BackupWatch.HeldUp e) {
+      var _ = stillOrdered(catalog);
+      throw new IllegalStateException(
+          "the backup cannot be restored yet: %s. The cluster keeps trying until you run: turntable backup --stop --force"
+              .formatted(e.getMessage()),
+          e);
     }
   }
 
@@ -182,61 +167,43 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
         .orElseThrow(() -> new IllegalStateException("someone stopped the continuous backup"));
   }
 
-  /** Only what the active controller says of this order, or a later one, counts. */
-  private static Progress ask(Transport transport, CatalogClient catalog, long orderedAt) {
-    String why;
-    try {
-      Deadline deadline = Deadline.after(TimeLimits.STATEMENT);
-      List<Member> controllers =
-          Transport.await(catalog.currentFleet(deadline)).withRole(Member.Role.CONTROLLER);
-      if (controllers.isEmpty()) {
-        why = "no controller is up";
-      } else {
-        Progress progress =
-            Transport.await(
-                transport.call(
-                    controllers.getFirst().address(),
-                    ControlProtocol.BACKUP,
-                    Method.NOTHING,
-                    deadline));
-        if (progress.orderedAt() >= orderedAt) {
-          return progress;
-        }
-        why = "the controller has not begun";
-      }
-    } catch (RpcException e) {
-      why = "the controller does not answer: " + e.getMessage();
-    }
-    return new Progress(0, null, 0, why);
+  /** Fails, and leaves the backup on, unless it comes to have every commit from before. */
+  public void stop() throws IOException {
+    stop(false);
   }
 
-  /** Gives the last commits a moment to arrive. */
-  public void stop() throws IOException {
-    String outcome = cluster.withCatalog(Continuity::stop);
+  /** With {@code force}, it stops at once, whatever the backup lacks. */
+  public void stop(boolean force) throws IOException {
+    String outcome = cluster.withCatalog((transport, catalog) -> stop(transport, catalog, force));
     new BackupPlaces(directory).forgetKey();
     System.out.println(outcome);
   }
 
-  private static String stop(Transport transport, CatalogClient catalog) {
+  private static String stop(Transport transport, CatalogClient catalog, boolean force) {
     Entry order = order(catalog).orElse(null);
     if (order == null) {
       return "There is no continuous backup.";
     }
-    long end =
-        Transport.await(catalog.readPoint(new long[0], Deadline.after(TimeLimits.STATEMENT)))
-            .position();
-    Deadline patience = Deadline.after(MAX_LAST_COMMITS_WAIT);
-    Reach reach = ask(transport, catalog, order.definedAt()).reach();
-    while ((reach == null || reach.position() < end) && !patience.passed()) {
-      LockSupport.parkNanos(LOOK_EVERY.toNanos());
-      reach = ask(transport, catalog, order.definedAt()).reach();
+    BackupWatch watch = new BackupWatch(transport, catalog, order.definedAt());
+    Reach reach;
+    try {
+      reach =
+          force
+              ? watch.ask().reach()
+              : watch.awaitLastCommits(BackupWatch.NO_LIMIT, System.out::println);
+    } catch (BackupWatch.HeldUp e) {
+      throw new IllegalStateException(
+          "the backup may lack the last commits, so it goes on: %s. To give them up, run: turntable backup --stop --force"
+              .formatted(e.getMessage()),
+          e);
     }
     commit(
         new RecordWriter(catalog, new IdSource(catalog)),
         new EntryChange.Drop(order.id(), order.definedAt()));
     return "Stopped the backup to "
         + ContinuousBackup.TYPE.read(order).place().location()
-        + (reach == null ? "." : ". It can be restored up to " + time(reach.lastMillis()) + ".");
+        + (reach == null ? "." : ". It can be restored up to " + time(reach.lastMillis()) + ".")
+        + (force ? " It may lack the last commits." : "");
   }
 
   /** False unless a backup is on, and nothing holds it up. */
@@ -279,7 +246,7 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
       return new Status(false, null, null, null, null, null, null, List.of(), null);
     }
     ContinuousBackup order = ContinuousBackup.TYPE.read(entry);
-    Progress progress = ask(transport, catalog, entry.definedAt());
+    Progress progress = new BackupWatch(transport, catalog, entry.definedAt()).ask();
     Optional<Reach> reach = Optional.ofNullable(progress.reach());
     return new Status(
         true,

@@ -380,6 +380,24 @@ public final class LocalCluster {
     }
   }
 
+  public boolean runsAnyNode() throws IOException {
+    for (NodeDescription node : nodes()) {
+      if (process(node).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No commit is acknowledged on this machine afterwards. */
+  public void stopProxies(Consumer<String> report) throws IOException {
+    stop(
+        nodes().stream().filter(node -> node.memberRole() == Role.PROXY).toList(),
+        _ -> true,
+        STOP_WAIT,
+        report);
+  }
+
   /** Asks the nodes to stop, and kills any that does not. */
   public void stop(List<NodeDescription> nodes) throws IOException {
     stop(nodes, _ -> true, STOP_WAIT, _ -> {});
