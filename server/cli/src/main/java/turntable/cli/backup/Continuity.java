@@ -23,6 +23,7 @@ import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.S3Service;
 import turntable.control.backup.Archive;
+import turntable.control.backup.Claim;
 import turntable.control.backup.Timeline;
 import turntable.controlapi.ContinuousBackup;
 import turntable.controlapi.ContinuousBackup.Place;
@@ -78,6 +79,10 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
           try (Archive archive = new Archive(places.open(place))) {
             new Timeline(archive).requireOwn(catalog);
             archive.mark();
+            if (old.isEmpty()) {
+              // The controller claims it too, but then a refusal would leave an order behind.
+              var _ = Claim.stake(archive, catalog);
+            }
           }
           ContinuousBackup order = new ContinuousBackup(place, kept.toMinutes());
           RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));

@@ -28,12 +28,14 @@ import turntable.table.format.FileName;
  */
 public final class Archive implements AutoCloseable {
   static final String MARKER = "continuous";
+  static final String CLAIMS = "claims/";
   static final String HEADS = "heads/";
   static final String BASES = "bases/";
   static final String CATALOGS = "catalogs/";
   static final String LOG = "log/";
   static final String OBJECTS = "objects/";
 
+  static final Codec<Sighting> CLAIM = Codec.of(Sighting.class);
   static final Codec<Head> HEAD = Codec.of(Head.class);
   static final Codec<Segment> SEGMENT = Codec.of(Segment.class);
   static final Codec<Base> BASE = Codec.of(Base.class);
@@ -157,7 +159,7 @@ public final class Archive implements AutoCloseable {
     String[] words = name.split("/", 3);
     return switch (words[0] + "/") {
       case LocalFolder.DRAFTS -> true;
-      case HEADS, CATALOGS, LOG -> words.length > 1 && Timeline.isRun(words[1]);
+      case CLAIMS, HEADS, CATALOGS, LOG -> words.length > 1 && Timeline.isRun(words[1]);
       case OBJECTS -> words.length > 1 && isOwnObject(name.substring(OBJECTS.length()));
       default -> false;
     };

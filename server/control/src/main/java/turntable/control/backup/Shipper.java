@@ -63,13 +63,15 @@ public final class Shipper {
     this.archive = archive;
     copier = new FileCopier(cluster.store(), archive, onCopy);
     archive.requireMarked();
-    Timeline timeline = new Timeline(archive);
-    timeline.requireOwn(cluster.catalog());
+    Claim claim = Claim.stake(archive, cluster.catalog());
+    claim.deleteEarlier();
     archive.deleteDrafts();
-    run = timeline.nameForNextRun();
+    run = claim.run();
+    Timeline timeline = claim.timeline();
     String earlier = timeline.last().map(Timeline.Span::run).orElse(null);
     Head last = timeline.last().map(Timeline.Span::head).orElse(null);
-    boolean kept = last != null && Timeline.fateOf(last, cluster.catalog()) == Sighting.Fate.KEPT;
+    boolean kept =
+        last != null && Timeline.fateOf(last.seen(), cluster.catalog()) == Sighting.Fate.KEPT;
     int recoveries =
         timeline.newestHead().map(Head::recoveries).orElse(0) + (kept || earlier == null ? 0 : 1);
     if (last != null && kept && mayContinue && hasBase(timeline) && isFollowedInLog(last)) {
@@ -78,6 +80,7 @@ public final class Shipper {
       BaseCopy base = new BaseCopy(cluster.catalog());
       base.store(archive, run, copier, cluster);
       head = first(earlier, false, recoveries, base.position(), base.millis(), base.seen());
+      claim.confirm();
     }
     archive.requireMarked();
     archive.write(Archive.HEADS + run, Archive.HEAD, head);

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Origin;
 import turntable.catalog.api.Sighting;
 import turntable.control.backup.Archive.BaseName;
 import turntable.control.backup.Archive.Head;
@@ -99,8 +100,10 @@ public final class Timeline {
     if (runs.isEmpty() || runs.lastEntry().getValue().isEmpty()) {
       return runs.isEmpty() ? null : runs.lastKey();
     }
+    // An earlier release could let two clusters in, and then the newest run's went on.
+    Origin owner = newestHead().orElseThrow().seen().origin();
     return runs.keySet().stream()
-        .filter(run -> headOf(run) != null)
+        .filter(run -> headOf(run) instanceof Head head && !head.seen().origin().contradicts(owner))
         .max(
             Comparator.comparing(
                     (String run) -> runs.getOrDefault(run, Optional.empty()).orElseThrow(),
@@ -169,7 +172,11 @@ public final class Timeline {
   }
 
   String nameForNextRun() {
-    long number = runs.isEmpty() ? 0 : Archive.numberIn(runs.lastKey().substring(0, 16));
+    long number =
+        Stream.concat(runs.keySet().stream(), runsIn(archive, Archive.CLAIMS, ""))
+            .mapToLong(run -> Archive.numberIn(run.substring(0, 16)))
+            .max()
+            .orElse(0);
     return Archive.digits(number + 1)
         + "-"
         + Archive.digits(ThreadLocalRandom.current().nextLong());
@@ -186,21 +193,33 @@ public final class Timeline {
       throw new IllegalStateException(
           archive + " is too damaged to tell whose backup it is; use a new destination");
     }
-    if (Stream.concat(newestHead().stream(), last().map(Span::head).stream())
-        .map(head -> fateOf(head, catalog))
-        .anyMatch(fate -> fate == Sighting.Fate.MISSING || fate == Sighting.Fate.FOREIGN)) {
-      throw new IllegalStateException(
-          archive
-              + " holds the backup of another cluster; a restored cluster or a copy needs a destination of its own");
+    if (isAnothers(catalog)) {
+      throw belongsToAnother();
     }
   }
 
-  static Sighting.Fate fateOf(Head head, CatalogClient catalog) {
+  IllegalStateException belongsToAnother() {
+    return new IllegalStateException(
+        archive
+            + " holds the backup of another cluster; a restored cluster or a copy needs a destination of its own");
+  }
+
+  /** By the heads that were read, and by the claims as they are now. */
+  boolean isAnothers(CatalogClient catalog) {
+    Stream<Sighting> claims =
+        runsIn(archive, Archive.CLAIMS, "")
+            .flatMap(run ->
+                Archive.ifSound(() -> archive.read(Archive.CLAIMS + run, Archive.CLAIM)).stream());
+    Stream<Head> heads = Stream.concat(newestHead().stream(), last().map(Span::head).stream());
+    return Stream.concat(heads.map(Head::seen), claims)
+        .map(seen -> fateOf(seen, catalog))
+        .anyMatch(fate -> fate == Sighting.Fate.MISSING || fate == Sighting.Fate.FOREIGN);
+  }
+
+  static Sighting.Fate fateOf(Sighting earlier, CatalogClient catalog) {
     Transport.await(catalog.readPoint(new long[0], TableHistory.deadline()));
-    return head.seen()
-        .fateIn(
-            sighting(catalog),
-            seen -> Transport.await(catalog.holds(seen, TableHistory.deadline())));
+    return earlier.fateIn(
+        sighting(catalog), seen -> Transport.await(catalog.holds(seen, TableHistory.deadline())));
   }
 
   /** Covers every read point that the client has had. */

@@ -275,6 +275,53 @@ class ContinuousBackupTest {
     }
   }
 
+  @Test
+  void aStopFailsAndTheBackupGoesOnUntilItHasTheLastCommit() throws Exception {
+    try (EmbeddedCluster old = new EmbeddedCluster(root.resolve("old"))) {
+      start(old);
+      Files.move(destination(), root.resolve("unmounted"));
+      run(old, "CREATE TABLE last AS SELECT 1 AS v");
+      assertThatThrownBy(() -> continuity(old).stop()).hasMessageContaining("--force");
+
+      Files.move(root.resolve("unmounted"), destination());
+      continuity(old).stop();
+      assertThat(new LocalFolder(destination()).list("bases/")).hasSize(1);
+      assertThat(new Recovery(archive()).at(null).catalog().tables()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aSecondClusterIsRefusedFromTheFirstByteOfAnothersCopy() throws Exception {
+    try (EmbeddedCluster first = new EmbeddedCluster(root.resolve("first"));
+        EmbeddedCluster second = new EmbeddedCluster(root.resolve("second"))) {
+      run(first, "CREATE TABLE own AS SELECT 1 AS v");
+      // A broken link in a folder's place holds the first copy up, after it has stored the catalog.
+      Files.createDirectories(destination());
+      archive().mark();
+      Path obstacle =
+          Files.createSymbolicLink(destination().resolve("bases"), root.resolve("none"));
+      CompletableFuture<Void> started =
+          CompletableFuture.runAsync(
+              () ->
+                  EmbeddedCluster.unchecked(() -> {
+                    start(first);
+                    return first;
+                  }),
+              Thread::startVirtualThread);
+      while (!Files.exists(destination().resolve("catalogs")) && !started.isDone()) {
+        Thread.sleep(20);
+      }
+      assertThatThrownBy(() -> start(second)).hasMessageContaining("another cluster");
+      assertThat(progress(second).orderedAt()).isZero();
+
+      Files.delete(obstacle);
+      start(first);
+      assertThat(new Recovery(archive()).at(null).catalog().tables()).hasSize(1);
+      continuity(first).stop();
+      started.exceptionally(_ -> null).join();
+    }
+  }
+
   private static Progress progress(EmbeddedCluster cluster) throws IOException {
     return new LocalCluster(cluster.directory())
         .withCatalog((transport, catalog) -> {
