@@ -1,5 +1,6 @@
 package turntable.control.backup;
 
+import java.time.Duration;
 import java.util.stream.Stream;
 
 /** Named files in a directory or a bucket. Any thread may use it. Failures are BlobException. */
@@ -20,6 +21,11 @@ public interface Folder extends AutoCloseable {
   Stream<String> list(String prefix, String after);
 
   void delete(String name);
+
+  /** For how long it has left calls unanswered. Zero if its calls fail by themselves in time. */
+  default Duration silence() {
+    return Duration.ZERO;
+  }
 
   @Override
   default void close() {}

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import turntable.blob.BlobException;
@@ -21,6 +22,7 @@ public final class LocalFolder implements Folder {
   static final String DRAFTS = "unfinished/";
 
   private final Path root;
+  private final FileCalls calls = new FileCalls();
 
   public LocalFolder(Path root) {
     this.root = root;
@@ -31,6 +33,18 @@ public final class LocalFolder implements Folder {
     if (!name.equals(Archive.MARKER) && !has(Archive.MARKER)) {
       throw new BlobException(BlobException.Reason.UNAVAILABLE, Archive.absenceFrom(this));
     }
+    run(() -> store(name, contents));
+  }
+
+  private void run(Runnable call) {
+    var _ =
+        calls.make(() -> {
+          call.run();
+          return root;
+        });
+  }
+
+  private void store(String name, byte[] contents) {
     try {
       Path file = root.resolve(name);
       makeDirectory(requireNonNull(file.getParent()));
@@ -74,6 +88,10 @@ public final class LocalFolder implements Folder {
 
   @Override
   public byte[] get(String name) {
+    return calls.make(() -> read(name));
+  }
+
+  private byte[] read(String name) {
     try {
       return Files.readAllBytes(root.resolve(name));
     } catch (NoSuchFileException _) {
@@ -85,34 +103,39 @@ public final class LocalFolder implements Folder {
 
   @Override
   public boolean has(String name) {
-    return Files.isRegularFile(root.resolve(name));
+    return calls.make(() -> Files.isRegularFile(root.resolve(name)));
   }
 
   @Override
   public Stream<String> list(String prefix, String after) {
-    List<String> names;
+    return calls.make(() -> children(prefix, after)).stream()
+        .flatMap(name -> name.endsWith("/") ? list(name, after) : Stream.of(name))
+        .filter(name -> name.compareTo(after) > 0);
+  }
+
+  private List<String> children(String prefix, String after) {
     try (Stream<Path> children = Files.list(root.resolve(prefix))) {
-      names =
-          children
-              .map(child -> prefix + child.getFileName() + (Files.isDirectory(child) ? "/" : ""))
-              .filter(name -> name.compareTo(after) > 0 || after.startsWith(name))
-              .sorted()
-              .toList();
+      return children
+          .map(child -> prefix + child.getFileName() + (Files.isDirectory(child) ? "/" : ""))
+          .filter(name -> name.compareTo(after) > 0 || after.startsWith(name))
+          .sorted()
+          .toList();
     } catch (NoSuchFileException _) {
-      return Stream.empty();
+      return List.of();
     } catch (IOException e) {
       throw failure("list " + prefix, e);
     } catch (UncheckedIOException e) {
       throw failure("list " + prefix, requireNonNull(e.getCause()));
     }
-    return names.stream()
-        .flatMap(name -> name.endsWith("/") ? list(name, after) : Stream.of(name))
-        .filter(name -> name.compareTo(after) > 0);
   }
 
   /** Takes the file's directory too, if that is left empty. A put that meets this is repeated. */
   @Override
   public void delete(String name) {
+    run(() -> remove(name));
+  }
+
+  private void remove(String name) {
     try {
       Path file = root.resolve(name);
       Files.deleteIfExists(file);
@@ -124,6 +147,11 @@ public final class LocalFolder implements Folder {
     } catch (IOException e) {
       throw failure("delete " + name, e);
     }
+  }
+
+  @Override
+  public Duration silence() {
+    return calls.silence();
   }
 
   private BlobException failure(String what, IOException cause) {

@@ -37,6 +37,9 @@ final class Shipping implements AutoCloseable {
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
 
+  /** Longer than a busy disk takes to sync one file. */
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(15);
+
   /** The past of the present run. */
   private record Earlier(long firstMillis, List<Gap> gaps) {}
 
@@ -46,6 +49,7 @@ final class Shipping implements AutoCloseable {
   private final long beganMillis = System.currentTimeMillis();
   private final Thread thread;
   private volatile boolean closed;
+  private volatile @Nullable Folder destination;
   private volatile @Nullable Shipper shipper;
   private volatile @Nullable Earlier earlier;
   private volatile @Nullable String problem;
@@ -77,6 +81,7 @@ final class Shipping implements AutoCloseable {
       boolean whole = true;
       while (!closed) {
         try (Archive archive = new Archive(folder.get())) {
+          destination = archive.folder();
           Shipper next = new Shipper(cluster, archive, whole, this::noteStored);
           whole = true;
           shipper = next;
@@ -225,7 +230,12 @@ final class Shipping implements AutoCloseable {
     Earlier before = earlier;
     Shipper run = shipper;
     Head head = run == null ? null : run.head();
-    String why = problem;
+    Folder folder = destination;
+    Duration silence = folder == null ? Duration.ZERO : folder.silence();
+    String why =
+        silence.compareTo(MAX_SILENCE) > 0
+            ? "%s has not answered for %d s".formatted(folder, silence.toSeconds())
+            : problem;
     return new Progress(
         orderedAt,
         head == null || before == null
