@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -33,6 +34,8 @@ public final class Archive implements AutoCloseable {
   static final String BASES = "bases/";
   static final String CATALOGS = "catalogs/";
   static final String LOG = "log/";
+  static final String FALLS = "falls/";
+  static final String AGES = "ages";
   static final String OBJECTS = "objects/";
 
   static final Codec<Sighting> CLAIM = Codec.of(Sighting.class);
@@ -158,8 +161,8 @@ public final class Archive implements AutoCloseable {
   private static boolean isOwn(String name) {
     String[] words = name.split("/", 3);
     return switch (words[0] + "/") {
-      case LocalFolder.DRAFTS -> true;
-      case CLAIMS, HEADS, CATALOGS, LOG -> words.length > 1 && Timeline.isRun(words[1]);
+      case LocalFolder.DRAFTS, AGES + "/" -> true;
+      case CLAIMS, HEADS, CATALOGS, LOG, FALLS -> words.length > 1 && Timeline.isRun(words[1]);
       case OBJECTS -> words.length > 1 && isOwnObject(name.substring(OBJECTS.length()));
       default -> false;
     };
@@ -192,6 +195,27 @@ public final class Archive implements AutoCloseable {
 
   static String segment(String run, long lastPosition) {
     return segmentsOf(run) + digits(lastPosition);
+  }
+
+  /** Those with commands after a position. It reads ahead, so each keeps its damage until asked. */
+  Iterator<Supplier<Segment>> segmentsAfter(String run, long position) {
+    return SideBySide.map(
+            folder
+                .list(segmentsOf(run), segment(run, position))
+                .filter(name -> isNumber(name.substring(name.lastIndexOf('/') + 1))),
+            this::fetch)
+        .iterator();
+  }
+
+  private Supplier<Segment> fetch(String name) {
+    try {
+      Segment segment = read(name, SEGMENT);
+      return () -> segment;
+    } catch (BlobException e) {
+      return () -> {
+        throw e;
+      };
+    }
   }
 
   /** The checksum covers the name, so a file in another's place is damaged too. */

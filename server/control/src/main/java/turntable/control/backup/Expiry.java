@@ -57,6 +57,7 @@ public record Expiry(Archive archive) {
     deleteBefore(first.in(Archive.BASES), Archive.BASES);
     deleteBefore(first.in(Archive.CATALOGS), Archive.CATALOGS);
     deleteBefore(Archive.segment(first.run(), first.position() + 1), Archive.LOG);
+    deleteBefore(Fall.nameAt(first.run(), first.position()), Archive.FALLS);
     deleteBefore(Archive.HEADS + first.run(), Archive.HEADS);
     long behind = horizon;
     delete(

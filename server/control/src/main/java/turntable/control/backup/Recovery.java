@@ -14,6 +14,7 @@ import turntable.catalog.CatalogImage;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.state.Command;
 import turntable.control.backup.Archive.BaseName;
+import turntable.control.backup.TimeFinder.Place;
 import turntable.table.TableFiles;
 
 /** Finds what a cluster held at a time in its continuous backup, or else the last time before. */
@@ -52,18 +53,17 @@ public final class Recovery {
   public Moment at(@Nullable Instant time) {
     long until = time == null ? LAST : time.toEpochMilli();
     if (timeline.bases().isEmpty()) {
-      throw refusal("is unfinished or damaged: it has no base", until);
+      throw refusal("is unfinished or damaged: it has no base", OptionalLong.empty());
     }
-    if (basesBefore(until).isEmpty()) {
-      throw new IllegalArgumentException(
-          "the backup in %s begins at %s"
-              .formatted(archive, Instant.ofEpochMilli(timeline.bases().getFirst().millis())));
-    }
+    Place place =
+        until == LAST
+            ? new Place(timeline.bases().getLast(), 0)
+            : new TimeFinder(archive, timeline, until).find();
     String trouble = null;
-    for (BaseName base : basesBefore(until)) {
+    for (BaseName base : basesBefore(place)) {
       Replay replay;
       try {
-        replay = new Replay(archive, timeline, base);
+        replay = replayTo(place, base);
       } catch (BlobException e) {
         String damage = Archive.damageIn(e);
         trouble = trouble == null ? "is damaged: " + damage : trouble;
@@ -86,12 +86,20 @@ public final class Recovery {
       }
       break;
     }
-    throw refusal(String.valueOf(trouble), until);
+    throw refusal(
+        String.valueOf(trouble),
+        basesBefore(place).stream()
+            .flatMapToLong(base -> lastWholeTime(place, base, until).stream())
+            .findFirst());
   }
 
   /** Newest first. */
-  private List<BaseName> basesBefore(long until) {
-    return timeline.bases().reversed().stream().filter(base -> base.millis() <= until).toList();
+  private List<BaseName> basesBefore(Place place) {
+    return timeline.bases().subList(0, timeline.bases().indexOf(place.base()) + 1).reversed();
+  }
+
+  private Replay replayTo(Place place, BaseName base) {
+    return new Replay(archive, timeline, base, place.position());
   }
 
   private Moment moment(Replay replay) {
@@ -124,11 +132,7 @@ public final class Recovery {
         });
   }
 
-  private IllegalArgumentException refusal(String why, long until) {
-    OptionalLong last =
-        basesBefore(until).stream()
-            .flatMapToLong(base -> lastWholeTime(base, until).stream())
-            .findFirst();
+  private IllegalArgumentException refusal(String why, OptionalLong last) {
     return new IllegalArgumentException(
         "the backup in %s %s; %s"
             .formatted(
@@ -139,8 +143,8 @@ public final class Recovery {
                     : "it can give no earlier time"));
   }
 
-  private OptionalLong lastWholeTime(BaseName base, long until) {
-    Optional<Replay> replay = Archive.ifSound(() -> new Replay(archive, timeline, base));
+  private OptionalLong lastWholeTime(Place place, BaseName base, long until) {
+    Optional<Replay> replay = Archive.ifSound(() -> replayTo(place, base));
     if (replay.isEmpty()) {
       return OptionalLong.empty();
     }

@@ -27,6 +27,11 @@ final class Replay {
   private final Archive.Base base;
   private final CatalogImage image;
   private final List<Span> spans;
+  private final Timeline timeline;
+
+  /** No time ends the replay before this position, since the clock was wrong if one is late. */
+  private final long floor;
+
   private long millis;
 
   /**
@@ -36,7 +41,9 @@ final class Replay {
   private long acknowledgedBefore;
 
   /** Throws if the base is damaged. */
-  Replay(Archive archive, Timeline timeline, BaseName name) {
+  Replay(Archive archive, Timeline timeline, BaseName name, long floor) {
+    this.timeline = timeline;
+    this.floor = floor;
     this.archive = archive;
     spans = timeline.from(name);
     millis = name.millis();
@@ -89,6 +96,9 @@ final class Replay {
    * damage comes first.
    */
   void runUntil(long until, Observer observer) {
+    if (millis > until || image.position() < floor) {
+      millis = Math.min(millis, until - 1);
+    }
     observer.reached(millis);
     for (Span span : spans) {
       if (millis < until) {
@@ -98,16 +108,7 @@ final class Replay {
   }
 
   private void run(Span span, long until, Observer observer) {
-    Iterator<Supplier<Segment>> segments =
-        SideBySide.map(
-                archive
-                    .folder()
-                    .list(
-                        Archive.segmentsOf(span.run()),
-                        Archive.segment(span.run(), image.position()))
-                    .filter(name -> Archive.isNumber(name.substring(name.lastIndexOf('/') + 1))),
-                this::fetch)
-            .iterator();
+    Iterator<Supplier<Segment>> segments = archive.segmentsAfter(span.run(), image.position());
     while (image.position() < span.handedOverAt() && segments.hasNext()) {
       Segment segment;
       try {
@@ -122,7 +123,7 @@ final class Replay {
           return;
         }
         if (batch.last() > image.position() && image.position() < span.handedOverAt()) {
-          reach(Math.min(batch.timeMillis(), until), observer);
+          show(batch.timeMillis(), until, observer);
           if (millis >= until) {
             return;
           }
@@ -130,7 +131,7 @@ final class Replay {
         }
       }
       if (segment.batches().stream().allMatch(batch -> batch.last() <= image.position())) {
-        acknowledgedBefore = Math.max(acknowledgedBefore, segment.millis());
+        acknowledgedBefore = Fall.timeAfter(acknowledgedBefore, segment.millis());
       }
     }
     Head head = span.head();
@@ -142,28 +143,21 @@ final class Replay {
       endAt(Archive.HEADS + span.run() + " is missing or fails its checksum", until, observer);
     } else if (image.position() < head.position()) {
       endAt(lackIn(span), until, observer);
-    } else {
-      reach(Math.min(Math.max(head.millis(), acknowledgedBefore), until), observer);
+    } else if (timeline.vouchesForItsTime(span)) {
+      show(
+          image.position() == head.position()
+              ? Fall.timeAfter(acknowledgedBefore, head.millis())
+              : Math.max(acknowledgedBefore, head.millis()),
+          until,
+          observer);
     }
   }
 
   /** Throws unless the log before the damage has all that was acknowledged by the time. */
   private void endAt(String damage, long until, Observer observer) {
-    reach(Math.min(acknowledgedBefore, until), observer);
+    show(Math.max(millis, acknowledgedBefore), until, observer);
     if (millis < until) {
       throw Archive.damage(damage);
-    }
-  }
-
-  /** It reads ahead, so damage is kept until the replay comes to it. */
-  private Supplier<Segment> fetch(String name) {
-    try {
-      Segment segment = archive.read(name, Archive.SEGMENT);
-      return () -> segment;
-    } catch (BlobException e) {
-      return () -> {
-        throw e;
-      };
     }
   }
 
@@ -173,10 +167,12 @@ final class Replay {
         + image.position();
   }
 
-  private void reach(long time, Observer observer) {
-    if (time > millis) {
-      millis = time;
-      observer.reached(time);
+  /** The clock showed this time while the catalog stood as it does now. */
+  private void show(long time, long until, Observer observer) {
+    long next = Math.min(Fall.timeAfter(millis, time), until);
+    if (next != millis && (next < until || image.position() >= floor)) {
+      millis = next;
+      observer.reached(next);
     }
   }
 

@@ -55,6 +55,7 @@ public final class Shipper {
   private final String run;
   private volatile Head head;
   private volatile long clockOffsetMillis;
+  private long lastCommandMillis;
   private Deadline headDue = Deadline.after(Duration.ZERO);
 
   /** Returns once the run has a head. It goes on from the last run if it may and can. */
@@ -84,6 +85,7 @@ public final class Shipper {
     }
     archive.requireMarked();
     archive.write(Archive.HEADS + run, Archive.HEAD, head);
+    lastCommandMillis = head.millis();
   }
 
   private static Head first(
@@ -160,12 +162,18 @@ public final class Shipper {
       }
       throw e;
     }
+    lastCommandMillis = last.timeMillis();
     return all;
   }
 
   private void store(String name, Archive.Segment segment) {
     try {
       copier.copyNew(filesNamedIn(segment.batches()));
+      long before = lastCommandMillis;
+      for (AppliedBatch batch : segment.batches()) {
+        new Fall(run, batch.after(), before, batch.timeMillis()).noteIn(archive);
+        before = batch.timeMillis();
+      }
       archive.write(name, Archive.SEGMENT, segment);
     } catch (FileCopier.Gone e) {
       throw new Ended(Ended.Reason.GAP, "the cluster no longer has a file: " + e.getMessage());
@@ -191,6 +199,7 @@ public final class Shipper {
 
   private void advance(Head next) {
     requireNewest();
+    new Fall(run, head.position(), head.millis(), next.millis()).noteIn(archive);
     archive.write(Archive.HEADS + run, Archive.HEAD, next);
     head = next;
     headDue = Deadline.after(IDLE_HEAD);

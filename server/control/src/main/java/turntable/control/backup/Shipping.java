@@ -106,11 +106,12 @@ final class Shipping implements AutoCloseable {
   }
 
   private void keepCurrent(Shipper run, Archive archive) throws InterruptedException {
+    Ages ages = new Ages(archive, System::nanoTime);
     Thread bases =
         Thread.ofPlatform()
             .daemon()
             .name("backup bases")
-            .start(() -> untilClosed(() -> addBases(run, archive)));
+            .start(() -> untilClosed(() -> addBases(run, archive, ages)));
     try {
       while (!closed) {
         Deadline next = Deadline.after(PAUSE);
@@ -132,7 +133,7 @@ final class Shipping implements AutoCloseable {
     }
   }
 
-  private void addBases(Shipper run, Archive archive) throws InterruptedException {
+  private void addBases(Shipper run, Archive archive, Ages ages) throws InterruptedException {
     Duration every = retention.compareTo(BASE_EVERY) < 0 ? retention.dividedBy(2) : BASE_EVERY;
     Deadline due =
         Deadline.after(every).atMost(run.head().continues() ? BASE_AFTER_HAND_OVER : every);
@@ -154,7 +155,7 @@ final class Shipping implements AutoCloseable {
         }
         run.add(base);
         run.requireNewest();
-        new Expiry(archive).keepFrom(run.head().millis() - retention.toMillis());
+        new Expiry(archive).keepFrom(ages.firstKeptMillis(run.head().millis(), retention));
         survey(archive);
         baseProblem = null;
         due = Deadline.after(every);

@@ -163,12 +163,42 @@ public final class Timeline {
     for (int i = 0; i + 1 < bases.size(); i++) {
       BaseName next = bases.get(i + 1);
       Span end = from(bases.get(i)).getLast();
-      long reached = end.head() == null ? bases.get(i).millis() : end.head().millis();
+      long reached =
+          end.head() != null && vouchesForItsTime(end)
+              ? end.head().millis()
+              : Math.min(bases.get(i).millis(), next.millis() - 1);
       if (indexOf(next) > spans.indexOf(end) && reached < next.millis()) {
         gaps.add(new Gap(reached, next.millis()));
       }
     }
     return gaps;
+  }
+
+  /** Where the log after a base ends, if it does not lead to the next base. */
+  @Nullable Head headBeforeGap(BaseName base, BaseName next) {
+    Span end = from(base).getLast();
+    return end.head() instanceof Head head
+            && indexOf(next) > spans.indexOf(end)
+            && breaksOff(head, next)
+        ? head
+        : null;
+  }
+
+  private boolean breaksOff(Head end, BaseName next) {
+    return end.position() < next.position()
+        || (headOf(next.run()) instanceof Head later && later.recoveries() > end.recoveries());
+  }
+
+  /**
+   * False if the clock was set back in the gap after it, since its time would then hide the gap.
+   */
+  boolean vouchesForItsTime(Span end) {
+    return end.head() instanceof Head head
+        && bases.stream()
+            .filter(base -> base.run().compareTo(end.run()) > 0)
+            .findFirst()
+            .filter(next -> breaksOff(head, next) && Fall.isBetween(head.millis(), next.millis()))
+            .isEmpty();
   }
 
   String nameForNextRun() {

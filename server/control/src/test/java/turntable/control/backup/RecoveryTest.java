@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,9 +14,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -34,10 +39,16 @@ import turntable.controlapi.ContinuousBackup.Gap;
 
 /** Backups that are laid out by hand. The command at position N makes a table, at N seconds. */
 class RecoveryTest {
+  private static final long DAY = 86_400_000;
   private static final Sighting SEEN = new Sighting(new Origin(1, 1), 1, 1, 1, 1);
 
   private final NavigableMap<String, byte[]> files = new ConcurrentSkipListMap<>();
   private final Archive archive = new Archive(new MapFolder(files));
+
+  /** What the clock shows at a true time. */
+  private LongUnaryOperator clock = millis -> millis;
+
+  private Sighting seen = SEEN;
 
   private record MapFolder(NavigableMap<String, byte[]> files) implements Folder {
     @Override
@@ -84,12 +95,16 @@ class RecoveryTest {
             List.of(new EntryChange.Create(table, Engine.A))));
   }
 
+  private long timeOf(long position) {
+    return clock.applyAsLong(position * 1_000);
+  }
+
   private void base(int run, long position) {
     CatalogState state = new CatalogState(Limits.DEFAULT);
     for (long at = 1; at <= position; at++) {
-      state.apply(command(at), at * 1_000);
+      state.apply(command(at), timeOf(at));
     }
-    BaseName name = new BaseName(run(run), position, position * 1_000 + 1);
+    BaseName name = new BaseName(run(run), position, timeOf(position) + 1);
     List<byte[]> chunks =
         state.snapshot().stream().map(chunk -> Archive.pack(BaseCopy.CHUNK, chunk)).toList();
     archive.write(name.ofPart(0), Archive.PART, new Archive.Part(chunks));
@@ -108,12 +123,12 @@ class RecoveryTest {
       List<AppliedBatch> batches = new ArrayList<>();
       for (long at = after + 1; at <= after + 2; at++) {
         byte[] encoded = Request.Commands.CODEC.toBytes(new Request.Commands(List.of(command(at))));
-        batches.add(new AppliedBatch(at - 1, 1, at * 1_000, encoded, new int[0]));
+        batches.add(new AppliedBatch(at - 1, 1, timeOf(at), encoded, new int[0]));
       }
       archive.write(
           Archive.segment(run(run), after + 2),
           Archive.SEGMENT,
-          new Archive.Segment(batches, (after + 2) * 1_000 + 1));
+          new Archive.Segment(batches, timeOf(after + 2) + 1));
     }
     archive.write(
         Archive.HEADS + run(run),
@@ -123,10 +138,10 @@ class RecoveryTest {
             continues,
             0,
             from,
-            from * 1_000 + 1,
+            timeOf(from) + 1,
             through,
-            through * 1_000 + 500,
-            SEEN));
+            clock.applyAsLong(through * 1_000 + 500),
+            seen));
   }
 
   /** Positions 2 to 16 in two runs, of which the first went on after the hand-over; 20 to 24. */
@@ -167,6 +182,93 @@ class RecoveryTest {
     assertThat(positionAt(null)).isEqualTo(24);
     assertRefused(24_501L, "ends before that time", 24_500);
     assertThatThrownBy(() -> positionAt(2_000L)).hasMessageContaining("begins at");
+  }
+
+  private void clockIsOff(long byMillis, long fromMillis, long untilMillis) {
+    clock = millis -> DAY + millis + (millis >= fromMillis && millis < untilMillis ? byMillis : 0);
+  }
+
+  /** The bases are at positions 2, 10 and 20. */
+  @ParameterizedTest
+  @CsvSource({
+    "600000, 5, 7",
+    "600000, 9, 12",
+    "600000, 1, 4",
+    "600000, 19, 23",
+    "-600000, 5, 7",
+    "-600000, 9, 12",
+    "-600000, 19, 23"
+  })
+  void aCommitsTimeGivesWhatCameBeforeItThoughTheClockWasWrong(long by, long from, long until) {
+    clockIsOff(by, from * 1_000, until * 1_000);
+    ship(1, 0, false, 2, 30);
+    base(1, 10);
+    base(1, 20);
+    for (long at = 3; at <= 30; at++) {
+      if (at < from || at >= until) {
+        assertThat(positionAt(timeOf(at))).isEqualTo(at - 1);
+        assertThat(positionAt(timeOf(at) + 400)).isEqualTo(at);
+      }
+    }
+    assertThat(new Recovery(archive).at(null).time().toEpochMilli()).isEqualTo(DAY + 30_500);
+    assertThatThrownBy(() -> positionAt(DAY + 300_000)).hasMessageContaining("ends before");
+    assertThatThrownBy(() -> positionAt(DAY - 300_000)).hasMessageContaining("begins at");
+  }
+
+  /** Neither base around those commits shows that the clock was wrong. */
+  @ParameterizedTest
+  @CsvSource({"600000, 7", "-600000, 4"})
+  void aNoteLeadsToCommitsWithAWrongTime(long by, long after) {
+    clockIsOff(by, 5_000, 8_000);
+    ship(1, 0, false, 2, 30);
+    base(1, 10);
+    new Fall(run(1), after, timeOf(after), timeOf(after + 1)).noteIn(archive);
+    assertThat(positionAt(timeOf(6))).isEqualTo(5);
+    assertThat(positionAt(timeOf(7))).isEqualTo(6);
+  }
+
+  @Test
+  void onlyTimeThatRunsHaveCountedExpiresABase() {
+    Duration retention = Duration.ofDays(7);
+    long monthAhead = 30 * DAY;
+    AtomicLong nanos = new AtomicLong();
+    handOverAndGap();
+    for (int day = 1; day <= 7; day++) {
+      assertThat(positionAt(3_500L)).as("day %d", day).isEqualTo(3);
+      Ages ofNewRun = new Ages(archive, nanos::get);
+      nanos.addAndGet(Duration.ofDays(1).toNanos());
+      new Expiry(archive).keepFrom(ofNewRun.firstKeptMillis(monthAhead, retention));
+    }
+    assertThatThrownBy(() -> positionAt(3_500L)).hasMessageContaining("begins at");
+    assertThat(positionAt(null)).isEqualTo(24);
+  }
+
+  @Test
+  void aTimeThatCameTwiceIsRefusedUnlessACommitHasIt() {
+    clockIsOff(-5_300, 12_000, Long.MAX_VALUE);
+    ship(1, 0, false, 2, 20);
+    assertThatThrownBy(() -> positionAt(DAY + 9_500)).hasMessageContaining("more than once");
+    assertThat(positionAt(timeOf(9))).isEqualTo(8);
+    assertThat(positionAt(timeOf(14))).isEqualTo(13);
+  }
+
+  @Test
+  void aHeadWhoseClockWasAheadHidesNoGap() {
+    clockIsOff(600_000, 10_400, 15_000);
+    ship(1, 0, false, 2, 10);
+    ship(2, 1, false, 20, 24);
+    assertThatThrownBy(() -> positionAt(DAY + 17_000)).hasMessageContaining("has a gap");
+    assertThat(new Timeline(archive).gaps()).hasSize(1);
+    assertThat(positionAt(DAY + 22_500)).isEqualTo(22);
+  }
+
+  /** An earlier release let two first copies in, and the one with the later name went on. */
+  @Test
+  void theLongerLogOfAClusterThatWasHeldUpIsNotRestored() {
+    ship(2, 0, false, 2, 6);
+    seen = new Sighting(new Origin(2, 2), 1, 1, 1, 1);
+    ship(1, 0, false, 2, 10);
+    assertThat(positionAt(null)).isEqualTo(6);
   }
 
   @Test

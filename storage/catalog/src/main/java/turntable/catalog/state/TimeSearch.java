@@ -10,7 +10,7 @@ import turntable.catalog.state.Timeline.Tick;
  * Finds a time in the log. Whenever the clock is set back to before that time, another approach to
  * it begins.
  */
-final class TimeSearch {
+public final class TimeSearch {
   /** A commit this soon after the time shows that the clock ran through it, and did not jump. */
   private static final long NEAR_MILLIS = 60_000;
 
@@ -30,9 +30,14 @@ final class TimeSearch {
   private final List<Approach> approaches = new ArrayList<>(List.of(new Approach()));
   private Tick last = new Tick(0, 0);
 
-  TimeSearch(long millis, long thinnedThrough) {
+  public TimeSearch(long millis, long thinnedThrough) {
     this.millis = millis;
     this.thinnedThrough = thinnedThrough;
+  }
+
+  /** Takes the last position that has a time. */
+  public void take(long time, long position) {
+    take(new Tick(time, position));
   }
 
   /** Takes the ticks in the order of the log. */
@@ -57,7 +62,7 @@ final class TimeSearch {
     last = tick;
   }
 
-  Earlier result(long nowMillis) {
+  public Earlier result(long nowMillis) {
     boolean come = millis <= nowMillis + Earlier.SKEW_MILLIS;
     Approach present = approaches.getLast();
     present.passes |= come && !present.reaches;

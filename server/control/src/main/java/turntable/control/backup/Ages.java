@@ -1,0 +1,56 @@
+package turntable.control.backup;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import turntable.control.backup.Archive.BaseName;
+import turntable.net.codec.Codec;
+
+/**
+ * How long each base has been kept at least, by the steady clocks of the runs that saw it. So a
+ * wall clock that is ahead expires nothing. Time in which no run worked does not count.
+ */
+final class Ages {
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
+
+  record Stored(Map<String, Long> millisByBase) {}
+
+  private final Archive archive;
+  private final LongSupplier nanoTime;
+  private long countedAtNanos;
+
+  Ages(Archive archive, LongSupplier nanoTime) {
+    this.archive = archive;
+    this.nanoTime = nanoTime;
+    countedAtNanos = nanoTime.getAsLong();
+    var _ = count();
+  }
+
+  /** The time from which the backup must be kept. No base that is too young lies before it. */
+  long firstKeptMillis(long nowMillis, Duration retention) {
+    return count().entrySet().stream()
+        .filter(base -> base.getValue() < retention.toMillis())
+        .mapToLong(base -> base.getKey().millis() - 1)
+        .reduce(nowMillis - retention.toMillis(), Math::min);
+  }
+
+  /** A failure loses the time since the last count, and never counts it twice. */
+  private Map<BaseName, Long> count() {
+    long since = countedAtNanos;
+    countedAtNanos = nanoTime.getAsLong();
+    long passed = Duration.ofNanos(countedAtNanos - since).toMillis();
+    Map<String, Long> before =
+        Archive.ifSound(() -> archive.read(Archive.AGES, CODEC).millisByBase()).orElse(Map.of());
+    Map<BaseName, Long> ages = new HashMap<>();
+    Map<String, Long> stored = new HashMap<>();
+    for (BaseName base : new Timeline(archive).bases()) {
+      String name = base.in(Archive.BASES);
+      long age = before.getOrDefault(name, -passed) + passed;
+      ages.put(base, age);
+      stored.put(name, age);
+    }
+    archive.write(Archive.AGES, CODEC, new Stored(stored));
+    return ages;
+  }
+}
