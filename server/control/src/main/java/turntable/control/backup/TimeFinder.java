@@ -110,7 +110,9 @@ final class TimeFinder {
   }
 
   private boolean mayHold(BaseName base, @Nullable BaseName next, @Nullable Head beforeGap) {
-    if (next != null && Fall.isBetween(base.millis(), next.millis())) {
+    Head last = timeline.from(base).getLast().head();
+    if ((next != null && Fall.isBetween(base.millis(), next.millis()))
+        || (last != null && next == null && Fall.isBetween(base.millis(), last.millis()))) {
       // An earlier release left no notes.
       return true;
     }

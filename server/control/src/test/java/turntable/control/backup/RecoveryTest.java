@@ -207,6 +207,9 @@ class RecoveryTest {
     for (long at = 3; at <= 30; at++) {
       if (at < from || at >= until) {
         assertThat(positionAt(timeOf(at))).isEqualTo(at - 1);
+      }
+      // A clock that was behind passes the earlier times again as it is corrected.
+      if ((at < from && by > 0) || at >= until) {
         assertThat(positionAt(timeOf(at) + 400)).isEqualTo(at);
       }
     }
