@@ -18,7 +18,12 @@ public record Quarantine(List<Ban> bans, List<Long> verified) {
   public static final Quarantine EMPTY = new Quarantine(List.of(), List.of());
 
   /** Keeps a shape off engine B, and with it every shape that uses {@code rule}. */
-  public record Ban(long report, long shape, @Nullable String rule) {}
+  public record Ban(long report, long shape, @Nullable String rule) {
+    /** Why such a shape needs engine A. */
+    public String reason() {
+      return "it is quarantined by drift report " + report;
+    }
+  }
 
   public Optional<Ban> banOn(long shape, List<String> rules) {
     return bans.stream()

@@ -16,6 +16,11 @@ public sealed interface Reply {
     return this instanceof Waited waited ? waited.reply() : this;
   }
 
+  /** As {@link #withoutTimes}, and also without what it has {@link Recomputed}. */
+  default Reply unwrapped() {
+    return withoutTimes() instanceof Recomputed beyond ? beyond.reply() : withoutTimes();
+  }
+
   /** Whole DataRow messages. With {@code more}, the rest waits to be fetched. */
   record Rows(byte[] dataRows, int count, boolean more) implements Reply {
     public static final Rows NONE = new Rows(new byte[0], 0, false);
@@ -146,6 +151,7 @@ public sealed interface Reply {
       case Reclaimed _ -> "reclaimed";
       case Waited waited -> waited.reply().summary();
       case Drew drew -> drew.reply().summary();
+      case Recomputed recomputed -> recomputed.reply().summary();
       case Again again -> "send again: " + again.why();
       case Failed failed -> "error " + failed.state().code();
     };
@@ -192,6 +198,14 @@ public sealed interface Reply {
       this(sequenceId, value, alterations, 0, 0);
     }
   }
+
+  /**
+   * Any other reply to a verified write that has gone beyond what its snapshot shows. The writer
+   * has then committed nothing.
+   *
+   * @param queries those that it has run since; null if their rows were too large to send
+   */
+  record Recomputed(Reply reply, @Nullable List<Recomputation> queries) implements Reply {}
 
   /** Any other reply, from a request that queued or computed for over a moment. */
   record Waited(EngineProtocol.Queued queued, long computedNanos, Reply reply) implements Reply {}

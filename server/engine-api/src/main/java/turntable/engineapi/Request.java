@@ -80,8 +80,17 @@ public record Request(
 
   public sealed interface Work {}
 
-  /** Runs a statement without changing anything. */
-  public record Read(Call call, Purpose purpose) implements Work {}
+  /**
+   * Runs a statement without changing anything.
+   *
+   * @param recomputations if a sample has any, it runs these in place of the whole statement
+   */
+  public record Read(Call call, Purpose purpose, List<Recomputation> recomputations)
+      implements Work {
+    public Read(Call call, Purpose purpose) {
+      this(call, purpose, List.of());
+    }
+  }
 
   public enum Purpose {
     CLIENT,
@@ -127,6 +136,8 @@ public record Request(
    * @param step counts the owner's attempts, from one; locks are freed by step
    * @param ownStamps those of rows that its statement has written before, which DO UPDATE must not
    *     meet
+   * @param verified whether the engines are to be compared on all that it computes. See {@link
+   *     Reply.Recomputed}.
    */
   public record Attempt(
       Call call,
@@ -135,7 +146,13 @@ public record Request(
       int step,
       List<KeyWatch> watches,
       PartitionBounds partitions,
-      List<Long> ownStamps) {}
+      List<Long> ownStamps,
+      boolean verified) {
+    /** For a write that has no read point, and so is never on a verified table. */
+    public Attempt(Call call, Target target, long plannedAt, int step) {
+      this(call, target, plannedAt, step, List.of(), PartitionBounds.NONE, List.of(), false);
+    }
+  }
 
   /**
    * For a locking read whose proxy has found the rows, and sends them as a draft. The writer locks

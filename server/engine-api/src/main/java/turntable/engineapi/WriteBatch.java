@@ -8,7 +8,6 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.TableHead;
 import turntable.net.Address;
 import turntable.net.Method;
-import turntable.sql.schema.PartitionBounds;
 
 /**
  * Writes by key that a proxy sends to their writer together. Each stands for the {@link Request}
@@ -113,14 +112,7 @@ public record WriteBatch(
         step.owner(),
         caller,
         new KeyedWrite(
-            new Request.Attempt(
-                call,
-                table.target(),
-                position,
-                step.step(),
-                List.of(),
-                PartitionBounds.NONE,
-                List.of()),
+            new Request.Attempt(call, table.target(), position, step.step()),
             table.premises(),
             write.ticket() instanceof Lone(CommitId commit)
                 ? new Ending.Commit(commit)

@@ -92,9 +92,10 @@ public final class Costs {
         : null;
   }
 
-  CompletableFuture<Sample> sample(Supplier<List<Answer>> work) {
+  CompletableFuture<Sample> sample(Supplier<List<Answer>> work, boolean ofRecomputations) {
     return price(work, sampleNanos)
-        .thenApply(priced -> new Sample(priced.result(), priced.nanos() / 1_000, usualMicros()));
+        .thenApply(priced ->
+            new Sample(priced.result(), priced.nanos() / 1_000, usualMicros(), ofRecomputations));
   }
 
   <T> CompletableFuture<T> witness(Supplier<T> work) {

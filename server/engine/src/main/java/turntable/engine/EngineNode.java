@@ -36,6 +36,7 @@ import turntable.engineapi.Partnership;
 import turntable.engineapi.PendingFinish;
 import turntable.engineapi.Piece;
 import turntable.engineapi.RanPlans;
+import turntable.engineapi.RecentRun;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Retrace;
@@ -138,6 +139,7 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.DIVISION, _ -> CompletableFuture.completedFuture(Division.SECOND));
     transport.serveBlocking(RanPlans.TAKE, services.profiles()::take);
+    transport.serveBlocking(RecentRun.TAKE, wanted -> services.recentRuns().take(wanted, services));
     transport.serve(EngineProtocol.LASTING_WORK, _ -> jobs.countLasting());
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));
     transport.serve(
@@ -266,7 +268,7 @@ public final class EngineNode implements AutoCloseable {
       job.noteUntimedWork();
     }
     return switch (work) {
-      case Request.Read(Call call, Request.Purpose purpose)
+      case Request.Read(Call call, Request.Purpose purpose, var _)
           when purpose == Request.Purpose.EXPLAIN ->
           CompletableFuture.completedFuture(
               new Reply.Rows(
@@ -274,7 +276,7 @@ public final class EngineNode implements AutoCloseable {
                       IndexTrial.of(new Execution(services, job, call))),
                   1,
                   false));
-      case Request.Read(Call call, Request.Purpose purpose)
+      case Request.Read(Call call, Request.Purpose purpose, var _)
           when purpose == Request.Purpose.EXPLAIN_BATCH ->
           CompletableFuture.completedFuture(
               new Reply.Rows(
@@ -282,21 +284,25 @@ public final class EngineNode implements AutoCloseable {
                       BatchRouting.explain(new Execution(services, job, call))),
                   1,
                   false));
-      case Request.Read(Call call, Request.Purpose purpose)
+      case Request.Read(Call call, Request.Purpose purpose, var recomputations)
           when purpose == Request.Purpose.SAMPLE ->
           costs
-              .sample(() ->
-                  job.memory().computing(() -> Preview.of(new Execution(services, job, call))))
+              .sample(
+                  () ->
+                      job.memory()
+                          .computing(
+                              () -> Preview.of(new Execution(services, job, call), recomputations)),
+                  !recomputations.isEmpty())
               .thenApply(sample -> new Reply.Rows(Sample.CODEC.toBytes(sample), 1, false));
-      case Request.Read(Call call, Request.Purpose _)
+      case Request.Read(Call call, Request.Purpose _, var _)
           when call.retrace() instanceof Retrace.Now wanted -> {
         Retrace.Tally tally = RetracedStep.of(new Execution(services, job, call), wanted);
         yield CompletableFuture.completedFuture(
             new Reply.Rows(Retrace.Tally.CODEC.toBytes(tally), 1, false));
       }
-      case Request.Read(Call call, Request.Purpose _) when call.isEarly() ->
+      case Request.Read(Call call, Request.Purpose _, var _) when call.isEarly() ->
           CompletableFuture.completedFuture(readEarly(new Execution(services, job, call)));
-      case Request.Read(Call call, Request.Purpose purpose) -> {
+      case Request.Read(Call call, Request.Purpose purpose, var _) -> {
         if (purpose == Request.Purpose.CLIENT) {
           costs.countStatement();
         }

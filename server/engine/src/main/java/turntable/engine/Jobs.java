@@ -108,7 +108,7 @@ final class Jobs {
                 running.remove(job.id());
                 job.finish();
               }
-              answer.accept(job.withTimes(job.withDraws(reply)));
+              answer.accept(job.withTimes(job.withRecomputations(job.withDraws(reply))));
             });
   }
 

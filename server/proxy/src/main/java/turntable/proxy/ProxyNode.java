@@ -127,7 +127,7 @@ public final class ProxyNode implements AutoCloseable {
     ControllerClient controller = new ControllerClient(transport, catalog);
     SubscriptionCommands subscriptions = new SubscriptionCommands(controller, records);
     EngineEvidence evidence = new EngineEvidence(catalog, controller);
-    ControlViews.addTo(system, mirror, controller, evidence);
+    ControlViews.addTo(system, mirror, controller, evidence, dispatcher::reachesEngineB);
     DriftGuard guard =
         new DriftGuard(
             transport, catalog, dispatcher, quarantines, records, new Rebinding(mirror, system));

@@ -90,7 +90,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             right.step(),
             right.watches(),
             right.partitions(),
-            right.ownStamps());
+            right.ownStamps(),
+            right.verified());
     return switch (write) {
       case KeyedWrite keyed -> new KeyedWrite(wrong, keyed.premises(), keyed.ending());
       case GeneralWrite(
@@ -142,7 +143,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
       case Trial.Request trial when !hiddenFromWitnesses ->
           new Trial.Request(edit(trial.statement()), trial.trial());
       case Request request when request.work() instanceof Request.Read read ->
-          with(request, new Request.Read(edit(read.call()), read.purpose()));
+          with(request, new Request.Read(edit(read.call()), read.purpose(), read.recomputations()));
       case Request request when request.work() instanceof Request.Write write ->
           with(request, edit(write));
       case Request request when request.work() instanceof Request.RunPiece run ->

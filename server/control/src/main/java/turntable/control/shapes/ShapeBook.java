@@ -11,6 +11,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.control.entries.EntryCache;
 import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.NeedNote;
 import turntable.controlapi.Quarantine;
@@ -96,12 +97,26 @@ public final class ShapeBook {
   public Survey survey(Set<Long> tables, Duration forSingles) {
     archive.restore();
     collectNotes();
-    boolean anyQuarantine =
+    List<Quarantine.Ban> bans =
         Quarantine.TYPE.readAll(entries.records()).stream()
-            .anyMatch(quarantine -> !quarantine.bans().isEmpty());
-    Survey survey = Survey.take(tables, registry, usage, anyQuarantine, forSingles, checks);
+            .flatMap(quarantine -> quarantine.bans().stream())
+            .toList();
+    rememberReported(bans);
+    Survey survey = Survey.take(tables, registry, usage, !bans.isEmpty(), forSingles, checks);
     archive.saveNeeds();
     return survey;
+  }
+
+  /** An open report shows a need by itself, even if its proxy never got to tell of the shape. */
+  private void rememberReported(List<Quarantine.Ban> bans) {
+    for (Quarantine.Ban ban : bans) {
+      if (!registry.needsEngineA(ban.shape())) {
+        Entry.Name name = DriftReport.TYPE.name(String.valueOf(ban.report()));
+        DriftReport.TYPE
+            .readAll(entries.records().filter(entry -> entry.name().equals(name)))
+            .forEach(report -> registry.putReported(report, ban.reason()));
+      }
+    }
   }
 
   /** False if no row has this id. */

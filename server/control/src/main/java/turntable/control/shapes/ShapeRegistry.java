@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.ControlProtocol.*;
+import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 import turntable.net.codec.Codec;
@@ -138,6 +139,45 @@ final class ShapeRegistry {
     }
     changes++;
     return shape;
+  }
+
+  /** A report lacks the search path and the parameters' types, so a known shape keeps its own. */
+  synchronized void putReported(DriftReport report, String reason) {
+    KnownShape known = shapes.get(report.shape());
+    put(
+        known != null
+            ? known.judged(Verdict.DRIFTED, 0, reason)
+            : new KnownShape(
+                report.shape(),
+                report.textA(),
+                List.of(),
+                List.of(),
+                report.zone(),
+                report.writes(),
+                false,
+                Verdict.DRIFTED,
+                0,
+                reason,
+                null));
+  }
+
+  /**
+   * As {@link #put}, for the answer to a check. That finds any ban which is still open, even where
+   * the shape's tables are gone.
+   */
+  synchronized KnownShape putChecked(KnownShape asked, KnownShape answer) {
+    KnownShape old = shapes.get(asked.key());
+    if (asked.verdict() == Verdict.DRIFTED
+        && answer.verdict() == Verdict.UNCHECKED
+        && asked.equals(old)) {
+      weight += weightOf(answer) - weightOf(shapes.put(answer.key(), answer));
+    }
+    return put(answer);
+  }
+
+  synchronized boolean needsEngineA(long key) {
+    KnownShape shape = shapes.get(key);
+    return shape != null && shape.needsEngineA();
   }
 
   /** Each proxy knows only its own runs, so its pass says nothing against another's refusal. */

@@ -61,7 +61,7 @@ public record Survey(
                       if (!single && !registry.needsCheck(shape)) {
                         return anyQuarantine ? registry.put(checks.checkBans(shape)) : shape;
                       }
-                      return registry.put(checks.check(shape));
+                      return registry.putChecked(shape, checks.check(shape));
                     }))
             .toList();
     List<Obstacle> obstacles = new ArrayList<>();

@@ -13,8 +13,11 @@ import turntable.sql.plan.Program;
  *     stopped
  * @param cpuMicros the processor time that this took
  * @param usualCpuMicros what the node has lately spent on a client's statement
+ * @param ofRecomputations whether it has instead one answer for each of those that were asked for.
+ *     A node of an earlier release ignores them.
  */
-public record Sample(List<Answer> answers, long cpuMicros, double usualCpuMicros) {
+public record Sample(
+    List<Answer> answers, long cpuMicros, double usualCpuMicros, boolean ofRecomputations) {
   public static final Codec<Sample> CODEC = Codec.tagged(Sample.class);
 
   /** A program's queries, each after those whose rows it reads. */

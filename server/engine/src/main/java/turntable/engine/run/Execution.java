@@ -184,6 +184,19 @@ public final class Execution {
     return slots.get(slot);
   }
 
+  List<Relation> relations() {
+    return slots;
+  }
+
+  List<@Nullable Object> parameters() {
+    return parameters;
+  }
+
+  /** For a verified write, which sees its target so. */
+  public void listRecomputations(Snapshot target) {
+    job.listRecomputationsIn(new Recomputations(this, target));
+  }
+
   public Compiled statement() {
     return statement;
   }
@@ -323,15 +336,19 @@ public final class Execution {
   }
 
   public BatchStream open(PlannedQuery query, Map<Source.Role, DataSource> given) {
-    return open(query, with(given), given.containsKey(Source.Role.TARGET));
+    return open(query, with(query, given), given.containsKey(Source.Role.TARGET));
   }
 
   /** For rows that no query has computed yet, so that it is no re-check. */
   public BatchStream openFirst(PlannedQuery query, Map<Source.Role, DataSource> given) {
-    return open(query, with(given), false);
+    return open(query, with(query, given), false);
   }
 
-  private IntFunction<DataSource> with(Map<Source.Role, DataSource> given) {
+  private IntFunction<DataSource> with(PlannedQuery query, Map<Source.Role, DataSource> given) {
+    Recomputations list = job.recomputations();
+    if (list != null) {
+      list.note(query, given);
+    }
     return slot -> {
       DataSource rows = given.get(statement.sources().get(slot).role());
       return rows != null ? rows : rowsIn(slot);

@@ -58,6 +58,10 @@ public final class Job {
   private static final long MAX_EARLY_NANOS = 3_000_000;
 
   private final long id;
+
+  /** Null unless it is a verified write. */
+  private volatile @Nullable Recomputations recomputations;
+
   private final long owner;
   private final Address caller;
   private final Terms terms;
@@ -408,6 +412,23 @@ public final class Job {
     values.remove(sequenceId);
     values.put(sequenceId, sequences.lastValue(sequenceId, value, turn));
     drawn = values;
+  }
+
+  public @Nullable Recomputations recomputations() {
+    return recomputations;
+  }
+
+  void listRecomputationsIn(Recomputations list) {
+    recomputations = list;
+  }
+
+  public Reply withRecomputations(Reply reply) {
+    Recomputations list = recomputations;
+    if (list == null) {
+      return reply;
+    }
+    recomputations = null;
+    return list.addTo(reply);
   }
 
   /** The reply, with what the session must know for currval. */

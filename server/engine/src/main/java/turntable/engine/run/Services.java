@@ -27,7 +27,8 @@ public record Services(
     StagedViews staged,
     @Nullable Resources batchAnswers,
     Profiles profiles,
-    BatchStart batchStart) {
+    BatchStart batchStart,
+    RecentRuns recentRuns) {
   public Services(
       Engine engine,
       Transport transport,
@@ -47,7 +48,8 @@ public record Services(
         staged,
         batchAnswers,
         new Profiles(),
-        new BatchStart());
+        new BatchStart(),
+        new RecentRuns());
   }
 
   /** The one in which this engine computes, for a session that has the other. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.LockTrace;
 import turntable.engine.run.AgainException;
+import turntable.engine.run.RecentRuns;
 import turntable.engine.write.apply.LockedRows;
 import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.bulk.ChunkedWrite;
@@ -75,6 +76,7 @@ final class KeyedPath extends WritePath {
         || !Changes.isSmall(applied.effect().rows())) {
       throw AgainException.overtaken();
     }
+    keepForSample(applied.rows());
     LockedChange change = new LockedChange(run, locking, applied);
     return switch (request.ending()) {
       case Ending.Commit(CommitId offered) -> {
@@ -91,6 +93,14 @@ final class KeyedPath extends WritePath {
         yield now(shown != null && shown.position() >= scannedAt ? answer.after(shown) : answer);
       }
     };
+  }
+
+  private void keepForSample(LockedRows rows) {
+    RecentRuns.Notes notes = run.services().recentRuns().start(run.execution());
+    if (notes != null) {
+      rows.found().forEach(row -> notes.noteRead(locking.writer().tableId(), row));
+      notes.keep();
+    }
   }
 
   private StagedPart afterScan(StagedPart part) {

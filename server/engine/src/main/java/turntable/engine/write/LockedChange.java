@@ -106,7 +106,7 @@ final class LockedChange {
 
   /** The id under which the writer must now commit a small change, or null if it may not. */
   @Nullable CommitId startCommit(CommitId offered) {
-    return !effect.rows().isEmpty() && canBeReadBack() && hasForetold()
+    return !effect.rows().isEmpty() && !run.awaitsComparison() && canBeReadBack() && hasForetold()
         ? run.job().startCommit(offered)
         : null;
   }

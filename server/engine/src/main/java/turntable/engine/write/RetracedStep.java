@@ -31,7 +31,6 @@ import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.ChanceLog;
 import turntable.sql.type.DrawLog;
@@ -111,8 +110,7 @@ public final class RetracedStep {
             new TableHead(table.id(), view.committed().version(), 1, route, 0), call.position());
     GeneralWrite request =
         new GeneralWrite(
-            new Request.Attempt(
-                call, target, call.position(), 1, List.of(), PartitionBounds.NONE, List.of()),
+            new Request.Attempt(call, target, call.position(), 1),
             Request.Mode.ALONE,
             new SnapshotWrite.AsPlanned(),
             false,

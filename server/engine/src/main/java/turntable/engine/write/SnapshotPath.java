@@ -95,7 +95,10 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
               ? applySingly()
               : compute(BulkDraft.suits(run.program()) && !run.keyLog().watches());
       case Draft.Proposals proposals -> applyDraft(proposals);
-      case Draft.Picked picked -> applyDraft(picked.rows());
+      case Draft.Picked picked -> {
+        run.noteBeyondSnapshot();
+        yield applyDraft(picked.rows());
+      }
     };
   }
 

@@ -313,6 +313,9 @@ public final class Writer {
       execution.loadTables();
       target = execution.view(program.target());
     }
+    if (request.attempt().verified()) {
+      execution.listRecomputations(target.own());
+    }
     return new WriteRun(
         services,
         job,

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -43,14 +44,20 @@ public final class ControlViews {
   private static final int TABLES_IN_SUMMARY = 20;
 
   private final SystemViews views;
+  private final BooleanSupplier reachesEngineB;
 
-  private ControlViews(SystemViews views) {
+  private ControlViews(SystemViews views, BooleanSupplier reachesEngineB) {
     this.views = views;
+    this.reachesEngineB = reachesEngineB;
   }
 
   public static void addTo(
-      SystemViews views, Mirror mirror, ControllerClient controller, EngineEvidence evidence) {
-    ControlViews control = new ControlViews(views);
+      SystemViews views,
+      Mirror mirror,
+      ControllerClient controller,
+      EngineEvidence evidence,
+      BooleanSupplier reachesEngineB) {
+    ControlViews control = new ControlViews(views, reachesEngineB);
     control.add(
         "migrations",
         "id int8, engine text, tables text, undoes int8, requested_by text, started_at timestamptz, state text, moved int8, total int8, seconds_left float8, note text, updated_at timestamptz, undoable bool",
@@ -145,7 +152,12 @@ public final class ControlViews {
         name,
         NeedsOfEngineA.COLUMNS,
         (session, _) ->
-            new NeedsOfEngineA(needs.get(), session.entries(), session.firstDatabase(), mostNamed)
+            new NeedsOfEngineA(
+                    needs.get(),
+                    reachesEngineB.getAsBoolean(),
+                    session.entries(),
+                    session.firstDatabase(),
+                    mostNamed)
                 .rows());
   }
 

@@ -20,9 +20,11 @@ import turntable.proxy.settings.Settings;
 /**
  * What needs engine A, as rows. It can be turned off when there are none.
  *
+ * @param reachesB if not, A is standing in for it
  * @param mostNamed more tables than this with one reason are only counted
  */
-record NeedsOfEngineA(Needs needs, Entries entries, String firstDatabase, int mostNamed) {
+record NeedsOfEngineA(
+    Needs needs, boolean reachesB, Entries entries, String firstDatabase, int mostNamed) {
   static final String COLUMNS =
       "kind text, name text, reason text, shape int8, role text, application text, runs int8, last_seen timestamptz, tables text";
 
@@ -30,6 +32,7 @@ record NeedsOfEngineA(Needs needs, Entries entries, String firstDatabase, int mo
 
     return Stream.of(
             setting(),
+            engineB(),
             roles(),
             needs.statements().stream().map(NeedsOfEngineA::statement),
             needs.silent().stream()
@@ -56,6 +59,12 @@ record NeedsOfEngineA(Needs needs, Entries entries, String firstDatabase, int mo
     return Stream.of("turntable.default_engine")
         .filter(_ -> ClusterSettings.defaultEngine(entries) == Engine.A)
         .map(name -> row("setting", name, "new tables start on engine A", null));
+  }
+
+  private Stream<@Nullable Object[]> engineB() {
+    return Stream.of("engine B")
+        .filter(_ -> !reachesB)
+        .map(name -> row("node", name, "none of its nodes answers, so only A can serve", null));
   }
 
   private Stream<@Nullable Object[]> roles() {

@@ -76,7 +76,7 @@ final class BatchedRead extends BatchedStatement {
             false),
         settings.forcedEngine(),
         audience.roleId,
-        quarantine);
+        services.drift().era());
   }
 
   boolean isHeavy() {

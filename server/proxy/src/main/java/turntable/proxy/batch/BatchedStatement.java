@@ -15,7 +15,6 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.Caller;
-import turntable.controlapi.Quarantine;
 import turntable.engineapi.ReadBatch;
 import turntable.engineapi.Terms;
 import turntable.metadata.Entries;
@@ -44,7 +43,6 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
   final Choice choice;
   final Decision decision;
   final Decision.InZone inZone;
-  final Quarantine quarantine;
   final byte[] parameters;
   Reception.@Nullable Place place;
 
@@ -82,8 +80,7 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
     }
 
     Decision.InZone cleared = decision.zones.get(settings.zone());
-    quarantine = services.drift().quarantine();
-    if (cleared == null || !cleared.clearance().holdsFor(tableIds, quarantine)) {
+    if (cleared == null || !cleared.clearance().holdsFor(tableIds, services.drift().quarantine())) {
       throw new MissedException(cleared == null ? Miss.NEW : Miss.DRIFT);
     }
     inZone = cleared;

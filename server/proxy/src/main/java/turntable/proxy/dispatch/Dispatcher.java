@@ -1,14 +1,20 @@
 package turntable.proxy.dispatch;
 
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.RanPlans;
+import turntable.engineapi.RecentRun;
+import turntable.engineapi.Recomputation;
+import turntable.engineapi.witness.Sample;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.fleet.OpenWork;
@@ -63,9 +69,24 @@ public interface Dispatcher extends Runner {
   Result dryRun(Statement write, Invocation invocation, ReadPoint point);
 
   /**
+   * As the other {@code sample}, on these rows. With {@code recomputations}, it runs only those.
+   */
+  Sample sample(
+      Statement statement,
+      Invocation invocation,
+      CallBasis basis,
+      List<Recomputation> recomputations);
+
+  /** Null if the node has kept none. Throws RpcException if it does not answer. */
+  @Nullable RecentRun takeRecentRun(Member node, Statement statement, ZoneId zone);
+
+  /**
    * Whether what engine B cannot run has somewhere to go. It may wait for a node that is starting.
    */
   boolean hasEngineA();
+
+  /** Whether a node of engine B answers now. */
+  boolean reachesEngineB();
 
   /** How many statements the running nodes of each engine have run. */
   Map<Engine, Long> statementCounts();

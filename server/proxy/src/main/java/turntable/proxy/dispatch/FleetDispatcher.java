@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,6 +26,8 @@ import turntable.catalog.api.TableLog;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.RanPlans;
+import turntable.engineapi.RecentRun;
+import turntable.engineapi.Recomputation;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
 import turntable.metadata.Mirror;
@@ -56,6 +59,7 @@ import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.sequence.SequenceAccess;
 import turntable.proxy.dispatch.staged.NamedLocks;
+import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Shipments;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.dispatch.write.Writing;
@@ -282,6 +286,39 @@ public final class FleetDispatcher implements Dispatcher {
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
     return new Reading(links, statement, invocation, CallBasis.of(point)).sample();
+  }
+
+  @Override
+  public Sample sample(
+      Statement statement,
+      Invocation invocation,
+      CallBasis basis,
+      List<Recomputation> recomputations) {
+    return new Reading(links, statement, invocation, basis).sample(recomputations);
+  }
+
+  @Override
+  public @Nullable RecentRun takeRecentRun(Member node, Statement statement, ZoneId zone) {
+    Shipment shipment =
+        node.role() == Member.Role.ENGINE_A
+            ? links.shipments().forA(statement)
+            : links.shipments().forB(statement, zone).shipment();
+    return shipment == null
+        ? null
+        : Transport.await(
+                links
+                    .transport()
+                    .call(
+                        node.address(),
+                        RecentRun.TAKE,
+                        new RecentRun.Wanted(shipment.hash(), statement.slots(), zone.getId()),
+                        Deadline.after(QUESTION_WAIT)))
+            .run();
+  }
+
+  @Override
+  public boolean reachesEngineB() {
+    return askAll(Engine.B, EngineProtocol.STATEMENTS).findAny().isPresent();
   }
 
   @Override

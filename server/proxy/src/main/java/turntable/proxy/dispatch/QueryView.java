@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
@@ -13,6 +14,7 @@ import turntable.engineapi.witness.Sample;
 import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
+import turntable.proxy.dispatch.call.RowsRead;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.read.Reading;
@@ -96,6 +98,11 @@ public final class QueryView implements Runner, AutoCloseable {
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
     return new Reading(links, statement, invocation, scope.routedBy(point)).sample();
+  }
+
+  @Override
+  public Supplier<RowsRead> rowsRead(Statement statement, ReadPoint point) {
+    return () -> scope.routedBy(point).rowsReadBy(statement);
   }
 
   /** For an invocation whose draws ask for {@link Retrace.Now}. */

@@ -29,6 +29,7 @@ import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
+import turntable.proxy.dispatch.call.RowsRead;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.commit.Committing;
 import turntable.proxy.dispatch.commit.ReadCheck;
@@ -238,6 +239,12 @@ public final class StagedTransaction implements Transaction {
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
     return reading(statement, invocation, point).sample();
+  }
+
+  @Override
+  public Supplier<RowsRead> rowsRead(Statement statement, ReadPoint point) {
+    int step = hidden == null ? owner.step() : hidden.afterStep();
+    return () -> scopeAt(point).fixedFor(statement, step).rowsReadBy(statement);
   }
 
   private Reading reading(Statement statement, Invocation invocation, ReadPoint point) {

@@ -111,7 +111,7 @@ final class ControllerLink {
     Observations seen =
         new Observations(
             builds,
-            Stream.concat(untoldShapes.stream().map(watch -> watch.known), forced).toList(),
+            Stream.concat(untoldShapes.stream().map(Watch::told), forced).toList(),
             untoldUses,
             untoldRuns,
             traffic,

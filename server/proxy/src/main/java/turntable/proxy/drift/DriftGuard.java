@@ -29,6 +29,7 @@ import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Runs;
+import turntable.engineapi.Recomputation;
 import turntable.engineapi.Terms;
 import turntable.engineapi.witness.Answer;
 import turntable.net.Deadline;
@@ -37,13 +38,16 @@ import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.EngineGuard;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.call.RowsRead;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.proxy.plan.ResultCache;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Relation;
@@ -60,6 +64,9 @@ public final class DriftGuard implements AutoCloseable {
 
   private static final Duration OFF_CLUSTER_AFTER_FAULT = Duration.ofSeconds(10);
 
+  private static final String INCOMPARABLE =
+      "it uses a verified table, and the engines' answers to it cannot be compared";
+
   private final Catalog catalog;
   private final Dispatcher dispatcher;
 
@@ -68,6 +75,7 @@ public final class DriftGuard implements AutoCloseable {
   private final Shapes shapes = new Shapes(Runtime.getRuntime().maxMemory() / 16);
   private final RunCounts counts;
   private final NeedNotes needs;
+  private final RunRecords runRecords;
   private final Meter meter = new Meter();
   private final FlipRate flips = new FlipRate();
   private final WitnessCheck witnesses;
@@ -78,7 +86,7 @@ public final class DriftGuard implements AutoCloseable {
   private final Rehearsal rehearsal;
   private final Coaching coaching;
   private final ScheduledExecutorService timers =
-      Executors.newScheduledThreadPool(4, Thread.ofPlatform().daemon().name("drift-", 1).factory());
+      Executors.newScheduledThreadPool(5, Thread.ofPlatform().daemon().name("drift-", 1).factory());
 
   /**
    * {@code rebind} gives a recorded shape's statement under today's definitions, in each database
@@ -100,13 +108,14 @@ public final class DriftGuard implements AutoCloseable {
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
     bans = new Bans(quarantines, witnesses, rebind);
     onCluster = new ClusterCheck(transport, catalog, witnesses, findings);
-    shadow = new Shadow(findings, meter);
+    shadow = new Shadow(dispatcher, findings, meter);
     Slowdowns slowdowns = new Slowdowns();
-    sampler = new Sampler(dispatcher, shadow, meter, slowdowns);
+    sampler = new Sampler(new Repeats(catalog, dispatcher), shadow, meter, slowdowns);
     rehearsal = new Rehearsal(catalog, dispatcher, meter);
     coaching = new Coaching(catalog, dispatcher);
     counts = new RunCounts(quarantines::entries);
     needs = new NeedNotes(records, counts);
+    runRecords = new RunRecords(shapes, counts, needs, witnesses, quarantines, bans);
     ControllerLink link =
         new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal, slowdowns, flips);
     transport.serveBlocking(
@@ -130,6 +139,7 @@ public final class DriftGuard implements AutoCloseable {
           return report(link);
         });
     every(250, () -> link.exchange(witnesses.builds()));
+    every(250, runRecords::followBans);
     every(10, witnesses::refreshBuilds);
     every(10, this::checkAhead);
     every(500, () -> sampler.takeTurn(this::maySample));
@@ -164,6 +174,11 @@ public final class DriftGuard implements AutoCloseable {
     return quarantines.current();
   }
 
+  /** Ask before the answer that is to be cached is computed. */
+  public ResultCache.Era era() {
+    return new ResultCache.Era(quarantines.changedAt(), witnesses.builds());
+  }
+
   private boolean runs(Engine engine) {
     return catalog.fleet().writer(engine, 0) != null;
   }
@@ -191,6 +206,7 @@ public final class DriftGuard implements AutoCloseable {
   private Method.Nothing report(ControllerLink link) {
     needs.startAfresh();
     rewriteFresh(REWRITES_BEFORE_REPORT);
+    runRecords.followBans();
     link.awaitController();
     link.exchange(witnesses.builds());
     return Method.NOTHING;
@@ -198,9 +214,13 @@ public final class DriftGuard implements AutoCloseable {
 
   private KnownShape check(
       KnownShape shape, Function<KnownShape, List<Statement>> rebind, Consumer<Watch> witness) {
-    Optional<Quarantine.Ban> ban = quarantines.confirmed().banOn(shape.key(), List.of());
+    // Another proxy may know of a spelling, or of tables, that this one cannot hold against a ban.
+    Optional<Quarantine.Ban> ban =
+        quarantines.confirmed().bans().stream()
+            .filter(each -> each.shape() == shape.key() || each.reason().equals(shape.reason()))
+            .findFirst();
     if (ban.isPresent()) {
-      return shape.judged(Verdict.DRIFTED, 0, reason(ban.get()));
+      return shape.judged(Verdict.DRIFTED, 0, ban.get().reason());
     }
     Watch watch = shapes.find(shape.key());
     try {
@@ -235,11 +255,7 @@ public final class DriftGuard implements AutoCloseable {
       check.accept(watch);
       ban = bans.on(watch);
     }
-    return ban.map(DriftGuard::reason);
-  }
-
-  private static String reason(Quarantine.Ban ban) {
-    return "it is quarantined by drift report " + ban.report();
+    return ban.map(Quarantine.Ban::reason);
   }
 
   /**
@@ -253,49 +269,28 @@ public final class DriftGuard implements AutoCloseable {
       ReadPoint point,
       boolean committedSchema,
       Supplier<Caller> caller) {
-    return recorded(
+    return runRecords.around(
         statement,
         invocation,
         caller,
         watch ->
             run(
-                new Passage(runner, watch, statement, insisting(statement, invocation, point)),
+                new Passage(
+                    runner, watch, statement, insisting(statement, invocation, point), point),
                 point,
-                committedSchema));
+                committedSchema,
+                caller));
   }
 
   /**
-   * For a statement that is answered without an engine. Its next run may need one, so it leaves the
+   * For a statement that the cache has answered. Its next run may need an engine, so it leaves the
    * same record of its shape and its need of engine A.
    */
-  public void noteAnswered(Statement statement, Invocation invocation, Supplier<Caller> caller) {
-    var _ = recorded(statement, invocation, caller, watch -> watch);
-  }
-
-  private <T> T recorded(
-      Statement statement, Invocation invocation, Supplier<Caller> caller, Function<Watch, T> run) {
-    Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone(), caller);
-    if (invocation.forced() == Engine.A
-        && statement.target() == null
-        && !needs.note(Shapes.FORCED_TO_A, caller.get(), null)) {
-      counts.add(Shapes.FORCED_TO_A, caller.get(), null);
+  public void noteAnswered(Run run, Supplier<Caller> caller) {
+    Watch watch = runRecords.around(run.statement, run.invocation, caller, seen -> seen);
+    if (sampler.wants(watch, System.nanoTime())) {
+      offerSample(watch, run, () -> RowsRead.AT_ITS_POINT, watch.lastRunMicros, caller);
     }
-    boolean uncounted =
-        watch.known.verdict() != Verdict.PASSED && !notesNeed(watch, statement, caller);
-    try {
-      return run.apply(watch);
-    } finally {
-      if (uncounted) {
-        shapes.called(watch, statement, caller.get(), counts);
-      }
-    }
-  }
-
-  private boolean notesNeed(Watch watch, Statement statement, Supplier<Caller> caller) {
-    if (!watch.known.repeated() && watch.rules.isEmpty() && !Shapes.isLong(statement)) {
-      witnesses.rewrite(watch);
-    }
-    return watch.known.needsEngineA() && needs.note(watch.known, caller.get(), statement);
   }
 
   private static boolean insistsOnCluster(Invocation invocation) {
@@ -332,7 +327,8 @@ public final class DriftGuard implements AutoCloseable {
     }
   }
 
-  private Result run(Passage passage, ReadPoint point, boolean committedSchema) {
+  private Result run(
+      Passage passage, ReadPoint point, boolean committedSchema, Supplier<Caller> caller) {
     Watch watch = passage.watch;
     Statement statement = passage.statement;
     Invocation invocation = passage.invocation;
@@ -340,12 +336,21 @@ public final class DriftGuard implements AutoCloseable {
     Engine forced = (keptOffB && statement.target() == null) ? Engine.A : invocation.forced();
     Invocation allowed = invocation.guardedBy(passage, forced);
     long start = System.nanoTime();
+    Supplier<RowsRead> forSample =
+        committedSchema && sampler.wants(watch, start)
+            ? passage.runner.rowsRead(statement, point)
+            : null;
+    Run run = new Run(statement, invocation, point);
     try {
       Result result = passage.onAllowedNodes(() -> passage.runner.run(statement, allowed, point));
       long micros = (System.nanoTime() - start) / 1_000;
       meter.ran(result.engine(), micros);
+      if (forSample != null) {
+        offerSample(watch, run, forSample, micros, caller);
+      }
       if (committedSchema) {
-        offer(watch, new Run(statement, invocation, point), result.engine(), micros);
+        watch.runs.increment();
+        offerCoaching(run, result.engine(), micros);
         if (result.engine() == Engine.A && rehearsal.wants(statement, () -> false)) {
           rehearsal.offer(statement, invocation, point, micros);
         }
@@ -365,9 +370,8 @@ public final class DriftGuard implements AutoCloseable {
       }
       meter.failed(toB ? Engine.B : Engine.A, e);
       // An error is an answer too, and may be one that only engine B gives.
-      if (toB && committedSchema && !Answer.isFault(e)) {
-        long now = System.nanoTime();
-        sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
+      if (toB && forSample != null && !Answer.isFault(e)) {
+        offerSample(watch, run, forSample, (System.nanoTime() - start) / 1_000, caller);
       }
       throw e;
     }
@@ -376,11 +380,18 @@ public final class DriftGuard implements AutoCloseable {
   /** One run of a statement, as a sample or a rehearsal could repeat it. */
   public record Run(Statement statement, Invocation invocation, ReadPoint point) {}
 
-  private void offer(Watch watch, Run run, Engine engine, long micros) {
+  private void offerSample(
+      Watch watch, Run run, Supplier<RowsRead> rows, long micros, Supplier<Caller> caller) {
     // A sample of a quarantined run would wait for the release, and then judge the old fault.
     if (bans.on(watch).isEmpty()) {
-      sampler.offer(watch, run.statement, run.invocation, run.point, System.nanoTime(), micros);
+      if (watch.known.verdict() == Verdict.PASSED && !Shapes.isLong(run.statement)) {
+        watch.lastSent = new Watch.Sent(run.statement, caller.get());
+      }
+      sampler.offer(watch, run, rows, micros);
     }
+  }
+
+  private void offerCoaching(Run run, Engine engine, long micros) {
     if (!Shapes.isLong(run.statement)) {
       coaching.offer(run.statement, run.invocation, run.point, engine, micros);
     }
@@ -439,18 +450,25 @@ public final class DriftGuard implements AutoCloseable {
       if (watch.known.verdict() != Verdict.PASSED) {
         shapes.called(watch, run.get().statement, caller.get(), counts);
       }
+      if (sampler.wants(watch, System.nanoTime())) {
+        offerSample(
+            watch,
+            run.get(),
+            () -> model.target() == null ? RowsRead.AT_ITS_POINT : RowsRead.BY_KEY,
+            engine == null ? watch.lastRunMicros : micros,
+            caller);
+      }
       if (engine == null) {
         return;
       }
+      watch.runs.increment();
       meter.ran(engine, micros);
       if (engine == Engine.A && rehearsal.wants(model, isNewToB)) {
         Run whole = run.get();
         rehearsal.offer(whole.statement, whole.invocation, whole.point, micros);
       }
-      if (sampler.wants(watch, System.nanoTime()) || coaching.isOpen()) {
-        offer(watch, run.get(), engine, micros);
-      } else {
-        watch.runs.increment();
+      if (coaching.isOpen()) {
+        offerCoaching(run.get(), engine, micros);
       }
     }
   }
@@ -461,10 +479,17 @@ public final class DriftGuard implements AutoCloseable {
     private final Watch watch;
     private final Statement statement;
     private final Invocation invocation;
+    private final ReadPoint snapshot;
     private long decidedAt = -1;
     private boolean admitted;
 
-    Passage(Runner runner, Watch watch, Statement statement, Invocation invocation) {
+    Passage(
+        Runner runner,
+        Watch watch,
+        Statement statement,
+        Invocation invocation,
+        ReadPoint snapshot) {
+      this.snapshot = snapshot;
       this.runner = runner;
       this.watch = watch;
       this.statement = statement;
@@ -499,7 +524,7 @@ public final class DriftGuard implements AutoCloseable {
     private boolean admit(ReadPoint point) {
       Optional<String> obstacle;
       try {
-        obstacle = obstacleAt(point);
+        obstacle = findObstacle();
       } catch (RpcException e) {
         if (statement.target() == null && invocation.forced() != Engine.B && runs(Engine.A)) {
           return false;
@@ -515,27 +540,51 @@ public final class DriftGuard implements AutoCloseable {
         }
         return true;
       }
-      String refusal = "engine B may not run this statement: " + obstacle.get();
+      leaveToA(obstacle.get(), point);
+      return false;
+    }
+
+    private void leaveToA(String obstacle, ReadPoint point) {
+      String refusal = "engine B may not run this statement: " + obstacle;
       if (!mayUseA()) {
         throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal);
       }
       noteMoveBack(statement, point, refusal);
-      return false;
     }
 
-    private Optional<String> obstacleAt(ReadPoint point) {
+    private Optional<String> findObstacle() {
       Optional<String> obstacle =
           obstacle(watch, shape -> awaitCheck(shape, statement, invocation))
               .or(() -> watch.engineLimit(witnesses.builds()));
-      return obstacle.isPresent()
-              || watch.known.verdict() == Verdict.BLOCKED
-              || !verifies(statement)
+      return obstacle.isPresent() || watch.known.verdict() == Verdict.BLOCKED || !verifies()
           ? obstacle
-          : verify(point);
+          : verify();
     }
 
-    /** What cannot be shown to agree does not run on B. */
-    private Optional<String> verify(ReadPoint point) {
+    @Override
+    public boolean verifies() {
+      return DriftGuard.this.verifies(statement);
+    }
+
+    @Override
+    public boolean admitsRecomputed(CallBasis basis, @Nullable List<Recomputation> queries) {
+      ReadPoint point = basis.point();
+      Optional<String> obstacle =
+          queries == null
+              ? Optional.of(INCOMPARABLE)
+              : obstacleIn(() -> shadow.verify(basis, watch, asRun(point), queries));
+      obstacle.ifPresent(reason -> leaveToA(reason, point));
+      return obstacle.isEmpty();
+    }
+
+    private Run asRun(ReadPoint point) {
+      return new Run(statement, invocation, point);
+    }
+
+    /**
+     * A write keeps its snapshot through flips, so one comparison there speaks for all attempts.
+     */
+    private Optional<String> verify() {
       if (!dispatcher.hasEngineA()) {
         throw new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED,
@@ -544,27 +593,27 @@ public final class DriftGuard implements AutoCloseable {
                 'H',
                 "Start engine A, or call turntable.verify_table with false. turntable.needs_engine_a lists such tables.");
       }
-      Optional<String> unknown =
-          Optional.of(
-              "it uses a verified table, and the engines' answers to it cannot be compared");
-      if (invocation.supplied() != null || !DrawnValues.areOnlyPassedOn(statement.shipped())) {
-        return unknown;
-      }
+      return invocation.supplied() != null || !DrawnValues.areOnlyPassedOn(statement.shipped())
+          ? Optional.of(INCOMPARABLE)
+          : obstacleIn(() -> shadow.verify(runner, watch, asRun(snapshot)));
+    }
+
+    /** What cannot be shown to agree does not run on B. */
+    private Optional<String> obstacleIn(Supplier<Shadow.Finding> comparison) {
       try {
-        return switch (onAllowedNodes(
-                () -> shadow.verify(runner, watch, statement, invocation, point))
-            .finding()) {
+        return switch (onAllowedNodes(comparison)) {
           case AGREED -> Optional.empty();
-          case DRIFTED -> bans.on(watch).map(DriftGuard::reason).or(() -> unknown);
-          case UNKNOWN -> unknown;
+          case DRIFTED ->
+              Optional.of(bans.on(watch).map(Quarantine.Ban::reason).orElse(INCOMPARABLE));
+          case UNKNOWN -> Optional.of(INCOMPARABLE);
         };
       } catch (SqlException e) {
         if (e.state() == SqlState.UNCHECKED_FOR_BATCH) {
           checkOnCluster(watch, statement, invocation);
-          return bans.on(watch).map(DriftGuard::reason).or(() -> verify(point));
+          return bans.on(watch).map(Quarantine.Ban::reason).or(() -> obstacleIn(comparison));
         }
         if (e.state() == SqlState.BEYOND_ENGINE || e.state() == SqlState.INTERNAL_ERROR) {
-          return unknown;
+          return Optional.of(INCOMPARABLE);
         }
         throw e;
       }

@@ -33,11 +33,11 @@ public final class Quarantines {
   private static final Entry.Name NAME = Quarantine.TYPE.name(Quarantine.KEY);
   private static final Duration MAX_WAIT = Duration.ofSeconds(8);
 
-  private record Decoded(long definitionsAt, Quarantine quarantine) {}
+  private record Decoded(long definitionsAt, Quarantine quarantine, long changedAt) {}
 
   private final Mirror mirror;
   private final RecordWriter writer;
-  private volatile Decoded last = new Decoded(-1, Quarantine.EMPTY);
+  private volatile Decoded last = new Decoded(-1, Quarantine.EMPTY, 0);
 
   public Quarantines(Mirror mirror, RecordWriter writer) {
     this.mirror = mirror;
@@ -70,13 +70,27 @@ public final class Quarantines {
   }
 
   Quarantine current() {
+    return decoded().quarantine();
+  }
+
+  /** The position of its last change. */
+  long changedAt() {
+    return decoded().changedAt();
+  }
+
+  private Decoded decoded() {
     Entries entries = mirror.current();
     Decoded decoded = last;
     if (decoded.definitionsAt() != entries.definitionsAt()) {
-      decoded = new Decoded(entries.definitionsAt(), in(entries));
+      Item record = recordIn(entries);
+      decoded =
+          new Decoded(
+              entries.definitionsAt(),
+              in(entries),
+              record == null ? 0 : record.entry().definedAt());
       last = decoded;
     }
-    return decoded.quarantine();
+    return decoded;
   }
 
   /**

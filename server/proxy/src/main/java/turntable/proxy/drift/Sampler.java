@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -21,7 +22,7 @@ import turntable.controlapi.KnownShape;
 import turntable.engineapi.Terms;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.call.Runner;
+import turntable.proxy.dispatch.call.RowsRead;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.statement.Statement;
@@ -54,15 +55,23 @@ final class Sampler {
   private static final int MAX_OFFERS = 5_000;
   private static final int SAMPLES_PER_TURN = 32;
 
+  /** Steps that their functions seldom reach must not use up a turn. */
+  private static final int OFFERS_PER_TURN = 512;
+
   /** {@code batchRows} sends B's side to the Spark cluster if the client's run went there. */
   record Offer(
       Watch watch,
       Statement statement,
       Invocation invocation,
       ReadPoint point,
+      RowsRead rows,
       long at,
       long micros,
       long batchRows) {
+    Offer with(Invocation values, ReadPoint other, RowsRead read) {
+      return new Offer(watch, statement, values, other, read, at, micros, batchRows);
+    }
+
     /**
      * Until the shape has been sampled, its time at the proxy stands for its cost on each engine.
      */
@@ -72,7 +81,7 @@ final class Sampler {
   }
 
   private final Map<Watch, Offer> offers = new ConcurrentHashMap<>();
-  private final Runner runner;
+  private final Repeats repeats;
   private final Shadow shadow;
   private final Meter meter;
   private final Slowdowns slowdowns;
@@ -80,27 +89,24 @@ final class Sampler {
   private double debtMicros;
   private long earnedFrom;
 
-  Sampler(Runner runner, Shadow shadow, Meter meter, Slowdowns slowdowns) {
+  Sampler(Repeats repeats, Shadow shadow, Meter meter, Slowdowns slowdowns) {
     this.slowdowns = slowdowns;
-    this.runner = runner;
+    this.repeats = repeats;
     this.shadow = shadow;
     this.meter = meter;
   }
 
-  /** Whether {@link #offer} would do more than count a run. */
+  /** Whether {@link #offer} may take a run. */
   boolean wants(Watch watch, long now) {
     return watch.firstRun == null || now - watch.offeredAt > OFFER_GAP_NANOS;
   }
 
-  void offer(
-      Watch watch,
-      Statement statement,
-      Invocation invocation,
-      ReadPoint point,
-      long now,
-      long micros) {
-    watch.runs.increment();
-
+  void offer(Watch watch, DriftGuard.Run run, Supplier<RowsRead> rows, long micros) {
+    Statement statement = run.statement();
+    Invocation invocation = run.invocation();
+    ReadPoint point = run.point();
+    long now = System.nanoTime();
+    watch.lastRunMicros = micros;
     if (watch.firstRun == null && canBeKept(statement, invocation, point)) {
       // It is kept for long, so without its session and the other tables of a shared read point.
       Map<Long, TableHead> heads =
@@ -113,6 +119,7 @@ final class Sampler {
               statement,
               Shadow.on(Engine.A, invocation, List.of(), new Cancellation()),
               new ReadPoint(point.position(), point.definitionsAt(), heads),
+              RowsRead.AT_ITS_POINT,
               now,
               micros,
               batchRowsOf(statement, invocation, point));
@@ -129,6 +136,7 @@ final class Sampler {
                 statement,
                 invocation,
                 point,
+                rows.get(),
                 now,
                 micros,
                 batchRowsOf(statement, invocation, point)));
@@ -168,20 +176,24 @@ final class Sampler {
     Comparator<Offer> leastSampled =
         Comparator.comparing((Offer offer) -> !isFirst(offer))
             .thenComparingLong(offer -> offer.watch().sampledMicros + offer.expectedMicros());
+    int taken = 0;
     for (Offer next :
-        offers.values().stream().sorted(leastSampled).limit(SAMPLES_PER_TURN).toList()) {
+        offers.values().stream().sorted(leastSampled).limit(OFFERS_PER_TURN).toList()) {
       boolean paidFor = creditMicros >= next.expectedMicros();
       if (!paidFor && !(isFirst(next) && debtMicros + next.expectedMicros() <= MAX_DEBT_MICROS)) {
         return;
       }
       offers.remove(next.watch());
-      if (allowed.test(next.watch())) {
-        long micros = sample(next);
+      long micros = allowed.test(next.watch()) ? sample(next) : 0;
+      if (micros > 0) {
         meter.sampled(micros);
         if (paidFor) {
           creditMicros -= micros;
         } else {
           debtMicros += micros;
+        }
+        if (++taken == SAMPLES_PER_TURN) {
+          return;
         }
       }
     }
@@ -209,24 +221,35 @@ final class Sampler {
     return offer.watch().sampledMicros == 0 && offer.expectedMicros() < MAX_DEBT_MICROS;
   }
 
-  /** Returns what it cost. */
+  /** Returns what it cost, which is zero if there was nothing to repeat. */
   private long sample(Offer offer) {
     long start = System.nanoTime();
-    long micros;
+    long micros = 0;
     long wasted = 0;
     try {
-      Shadow.Outcome outcome = shadow.compare(runner, offer);
-      micros = Math.max(1, outcome.microsOnA() + outcome.microsOnB());
+      List<Offer> runs = repeats.of(offer);
+      if (runs.isEmpty()) {
+        return 0;
+      }
+      for (int i = 0; i < runs.size(); i++) {
+        Offer run = runs.get(i);
+        Shadow.Outcome outcome = shadow.compare(run);
+        micros += Math.max(1, outcome.microsOnA() + outcome.microsOnB());
+        if (i == runs.size() - 1) {
+          slowdowns.note(
+              run.watch(),
+              run.statement(),
+              outcome.microsOnA(),
+              outcome.microsOnB(),
+              () -> shadow.onB(run).cpuMicros());
+        } else if (outcome.finding() == Shadow.Finding.DRIFTED) {
+          break;
+        }
+      }
       if (offer.batchRows() == Terms.ALWAYS_BATCH) {
         // No engine node sees the executors' time.
         micros = Math.max(micros, (System.nanoTime() - start) / 1_000);
       }
-      slowdowns.note(
-          offer.watch(),
-          offer.statement(),
-          outcome.microsOnA(),
-          outcome.microsOnB(),
-          () -> shadow.onB(runner, offer).cpuMicros());
     } catch (SqlException | RerunException e) {
       LOG.debug("a sample was skipped: {}", e.getMessage());
       micros = Math.max(1, offer.expectedMicros());

@@ -8,13 +8,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
+import turntable.engineapi.Recomputation;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Sample;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.call.CallBasis;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.call.RowsRead;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.statement.Statement;
@@ -47,10 +52,12 @@ final class Shadow {
   /** Real Spark takes seconds over a short recursion. */
   static final Duration LEAST_ON_B = Duration.ofSeconds(20);
 
+  private final Dispatcher dispatcher;
   private final Findings findings;
   private final Meter meter;
 
-  Shadow(Findings findings, Meter meter) {
+  Shadow(Dispatcher dispatcher, Findings findings, Meter meter) {
+    this.dispatcher = dispatcher;
     this.findings = findings;
     this.meter = meter;
   }
@@ -65,64 +72,90 @@ final class Shadow {
    * Reports any mismatch. Throws SqlException if an engine could not be asked. A client that waits
    * for the comparison can cancel it.
    */
-  Outcome verify(
-      Runner runner, Watch watch, Statement statement, Invocation invocation, ReadPoint point) {
-    Cancellation cancellation = invocation.cancellation();
-    Sample a = sample(runner, statement, on(Engine.A, invocation, List.of(), cancellation), point);
-    Sample b = sample(runner, statement, on(Engine.B, invocation, List.of(), cancellation), point);
-    return judge(watch, statement, invocation, point, DriftReport.Layer.VERIFY, a, b);
+  Finding verify(Runner runner, Watch watch, DriftGuard.Run run) {
+    Function<Invocation, Sample> sampler =
+        forced -> runner.sample(run.statement(), forced, run.point());
+    Sample a = forClient(Engine.A, run, sampler);
+    Sample b = forClient(Engine.B, run, sampler);
+    return judge(watch, run, DriftReport.Layer.VERIFY, queriesOf(run.statement()), a, b);
   }
 
-  /** As {@link #verify}, for a run that has ended. Each engine has a time limit instead. */
-  Outcome compare(Runner runner, Sampler.Offer run) {
-    Sample a = within(limit(LEAST_ON_A, run), runner, Engine.A, run);
-    return judge(
-        run.watch(),
-        run.statement(),
-        run.invocation(),
-        run.point(),
-        DriftReport.Layer.SAMPLE,
-        a,
-        onB(runner, run));
+  /** The same for what a write has computed beyond its snapshot. */
+  Finding verify(
+      CallBasis basis, Watch watch, DriftGuard.Run run, List<Recomputation> recomputations) {
+    if (recomputations.isEmpty()) {
+      return Finding.AGREED;
+    }
+    Function<Invocation, Sample> sampler =
+        forced -> dispatcher.sample(run.statement(), forced, basis, recomputations);
+    Sample a = forClient(Engine.A, run, sampler);
+    Sample b = forClient(Engine.B, run, sampler);
+    if (!a.ofRecomputations() || !b.ofRecomputations()) {
+      return Finding.UNKNOWN;
+    }
+    List<Plan> all = run.statement().shipped().program().queries();
+    List<Plan> queries = recomputations.stream().map(each -> all.get(each.query())).toList();
+    return judge(watch, run, DriftReport.Layer.VERIFY, queries, a, b);
   }
 
-  private Outcome judge(
+  private Sample forClient(
+      Engine engine, DriftGuard.Run run, Function<Invocation, Sample> sampler) {
+    return sample(
+        sampler, on(engine, run.invocation(), List.of(), run.invocation().cancellation()));
+  }
+
+  /** As {@code verify}, for a run that has ended. Each engine has a time limit instead. */
+  Outcome compare(Sampler.Offer offer) {
+    Sample a = within(limit(LEAST_ON_A, offer), Engine.A, offer);
+    Sample b = onB(offer);
+    DriftGuard.Run run = new DriftGuard.Run(offer.statement(), offer.invocation(), offer.point());
+    return new Outcome(
+        judge(offer.watch(), run, DriftReport.Layer.SAMPLE, queriesOf(run.statement()), a, b),
+        a.cpuMicros(),
+        b.cpuMicros());
+  }
+
+  private static List<Plan> queriesOf(Statement statement) {
+    return Sample.order(statement.shipped().program());
+  }
+
+  /** The samples have an answer for each of {@code queries}, as far as they got. */
+  private Finding judge(
       Watch watch,
-      Statement statement,
-      Invocation invocation,
-      ReadPoint point,
+      DriftGuard.Run run,
       DriftReport.Layer layer,
+      List<Plan> queries,
       Sample a,
       Sample b) {
+    BoundStatement bound = run.statement().shipped();
     Optional<Comparison.Difference> difference =
-        difference(statement.shipped(), a.answers(), b.answers());
+        difference(bound, queries, a.answers(), b.answers());
     difference.ifPresent(found ->
         findings.report(
             watch,
-            new Watch.Example(statement, invocation.parameters(), invocation.zone()),
+            new Watch.Example(
+                run.statement(), run.invocation().parameters(), run.invocation().zone()),
             layer,
-            point,
+            run.point(),
             "",
             found));
-    Finding finding =
-        difference.isPresent()
-            ? Finding.DRIFTED
-            : showAgreement(statement.shipped(), a.answers(), b.answers())
-                ? Finding.AGREED
-                : Finding.UNKNOWN;
-    return new Outcome(finding, a.cpuMicros(), b.cpuMicros());
+    return difference.isPresent()
+        ? Finding.DRIFTED
+        : showAgreement(bound, queries, a.answers(), b.answers())
+            ? Finding.AGREED
+            : Finding.UNKNOWN;
   }
 
   /** One that is cut short has no answer, but still shows that B is slow. */
-  Sample onB(Runner runner, Sampler.Offer run) {
+  Sample onB(Sampler.Offer run) {
     Duration limit = limit(LEAST_ON_B, run);
     try {
-      return within(limit, runner, Engine.B, run);
+      return within(limit, Engine.B, run);
     } catch (SqlException e) {
       if (e.state() != SqlState.QUERY_CANCELED) {
         throw e;
       }
-      return new Sample(List.of(Answer.STOPPED), limit.toNanos() / 1_000, 0);
+      return new Sample(List.of(Answer.STOPPED), limit.toNanos() / 1_000, 0, false);
     }
   }
 
@@ -130,20 +163,24 @@ final class Shadow {
     return least.plus(SLOWER_THAN_CLIENT * run.micros(), ChronoUnit.MICROS);
   }
 
-  private Sample within(Duration limit, Runner runner, Engine engine, Sampler.Offer run) {
+  private Sample within(Duration limit, Engine engine, Sampler.Offer run) {
+    CallBasis basis =
+        new CallBasis(
+            run.point(),
+            run.point(),
+            false,
+            null,
+            run.rows() instanceof RowsRead.In(var tables) ? tables : null);
     try (TimeBox box = new TimeBox(limit, run.batchRows())) {
       return sample(
-          runner,
-          run.statement(),
-          on(engine, run.invocation(), List.of(), box.cancellation()),
-          run.point());
+          forced -> dispatcher.sample(run.statement(), forced, basis, List.of()),
+          on(engine, run.invocation(), List.of(), box.cancellation()));
     }
   }
 
   /** For answers in which no difference was found: whether one would have been. */
   private static boolean showAgreement(
-      BoundStatement bound, List<Answer> expected, List<Answer> actual) {
-    List<Plan> queries = Sample.order(bound.program());
+      BoundStatement bound, List<Plan> queries, List<Answer> expected, List<Answer> actual) {
     if (expected.size() != actual.size()) {
       return false;
     }
@@ -151,7 +188,7 @@ final class Shadow {
       Answer one = expected.get(i);
       Answer other = actual.get(i);
       if (!one.hasRows() || !other.hasRows()) {
-        return one.error() != null && other.error() != null;
+        return one.error() != null && one.error() == other.error();
       }
       Comparison comparison = Comparison.of(queries.get(i), bound.sources());
       boolean orderUnchecked =
@@ -172,8 +209,7 @@ final class Shadow {
    * rows, the rest says nothing.
    */
   private static Optional<Comparison.Difference> difference(
-      BoundStatement bound, List<Answer> expected, List<Answer> actual) {
-    List<Plan> queries = Sample.order(bound.program());
+      BoundStatement bound, List<Plan> queries, List<Answer> expected, List<Answer> actual) {
     int common = Math.min(expected.size(), actual.size());
     for (int i = 0; i < common; i++) {
       Optional<Comparison.Difference> found =
@@ -206,9 +242,9 @@ final class Shadow {
         null);
   }
 
-  private Sample sample(Runner runner, Statement statement, Invocation forced, ReadPoint point) {
+  private Sample sample(Function<Invocation, Sample> sampler, Invocation forced) {
     try {
-      Sample sample = runner.sample(statement, forced, point);
+      Sample sample = sampler.apply(forced);
       meter.price(requireNonNull(forced.forced()), sample.usualCpuMicros());
       return sample;
     } catch (SqlException e) {
@@ -216,7 +252,7 @@ final class Shadow {
         throw e;
       }
       // The engine could not compile it.
-      return new Sample(List.of(Answer.failed(e.state())), 0, 0);
+      return new Sample(List.of(Answer.failed(e.state())), 0, 0, false);
     }
   }
 }

@@ -222,7 +222,7 @@ final class Shapes {
    * may be a new one.
    */
   void called(Watch watch, Statement statement, Caller caller, RunCounts runs) {
-    KnownShape shape = watch.known;
+    KnownShape shape = watch.told();
     if (shape.needsEngineA()) {
       if (runs.add(shape, caller, statement)) {
         changed.offer(watch);
@@ -250,7 +250,7 @@ final class Shapes {
     synchronized (watch) {
       watch.known = change.apply(watch.known);
     }
-    if (watch.known.needsEngineA()) {
+    if (watch.told().needsEngineA()) {
       watches.asMap().putIfAbsent(watch.key, watch);
     } else if (watches.getIfPresent(watch.key) == null && isBulk(watch.example.statement())) {
       // Only its pass is kept, for a client that gave up waiting for it and sends the rows again.

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Caller;
 import turntable.controlapi.KnownShape;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.statement.Statement;
@@ -22,6 +23,9 @@ import turntable.sql.plan.Program;
 final class Watch {
   /** One run of a statement of this shape. */
   record Example(Statement statement, @Nullable List<@Nullable Object> parameters, ZoneId zone) {}
+
+  /** Who sent a statement of this shape. */
+  record Sent(Statement statement, Caller caller) {}
 
   final long key;
   final ReentrantLock checking = new ReentrantLock();
@@ -47,6 +51,15 @@ final class Watch {
 
   /** The drift reports that cover it by its {@link Likeness}. */
   final Set<Long> likeReports = new CopyOnWriteArraySet<>();
+
+  /** Why it is quarantined, or null. Unlike a verdict, that ends with its report's release. */
+  volatile @Nullable String banned;
+
+  /** A recent run, of those that were not counted since the shape had passed. */
+  volatile @Nullable Sent lastSent;
+
+  /** The time at the proxy of the last run that was offered as a sample and needed an engine. */
+  volatile long lastRunMicros;
 
   /** What a dry run samples if no run is on offer. */
   volatile Sampler.@Nullable Offer firstRun;
@@ -78,6 +91,15 @@ final class Watch {
             0,
             "",
             null);
+  }
+
+  /** What the controller is to know. */
+  KnownShape told() {
+    KnownShape shape = known;
+    String ban = banned;
+    return ban == null || shape.verdict() == KnownShape.Verdict.BLOCKED
+        ? shape
+        : shape.judged(KnownShape.Verdict.DRIFTED, shape.checkedUnder(), ban);
   }
 
   boolean isOffCluster() {

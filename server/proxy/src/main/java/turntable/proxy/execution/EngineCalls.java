@@ -168,17 +168,18 @@ public final class EngineCalls {
     }
     Statement statement = frame.plan().statement();
     DriftGuard drift = host.services().drift();
+    ReadPoint point = requireNonNull(frame.snapshot().point());
     return host.services()
         .results()
         .read(
             frame.plan(),
             invocation,
-            requireNonNull(frame.snapshot().point()),
+            point,
             frame.session().role().id(),
-            drift.quarantine(),
+            drift.era(),
             engine,
             rows -> {
-              drift.noteAnswered(statement, invocation, caller);
+              drift.noteAnswered(new DriftGuard.Run(statement, invocation, point), caller);
               lineOf(statement, frame.session()).answeredFromCache(rows);
             });
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
@@ -13,6 +14,7 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.witness.Sample;
 import turntable.metadata.Premises;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.call.RowsRead;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.piece.Delivery;
 import turntable.proxy.dispatch.result.HeldResult;
@@ -137,6 +139,15 @@ final class Sending implements Runner {
   @Override
   public ReadPoint readPoint(long[] tableIds) {
     return point;
+  }
+
+  @Override
+  public Supplier<RowsRead> rowsRead(Statement statement, ReadPoint assumed) {
+    Blueprint.Step step = blueprint.steps().get(admitted.size());
+    return () ->
+        new RowsRead.Newest(
+            delivery.nodeFor(statement),
+            step.flow() == null && step.passing() == null && step.lastValues().isEmpty());
   }
 
   @Override

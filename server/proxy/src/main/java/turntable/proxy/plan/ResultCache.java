@@ -11,14 +11,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
-import turntable.controlapi.Quarantine;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.rows.RowSource;
 
 /**
  * Small answers to plain reads. An entry holds the versions that a confirmed read point gave, and
- * serves only at those. Its key holds the quarantine, so nothing outlives a finding of drift.
+ * serves only at those. Its key holds an {@link Era}, so nothing outlives a finding of drift or its
+ * cure.
  */
 public final class ResultCache {
   /** Holds a dashboard's answer, while no export can push many of those out. */
@@ -27,13 +27,17 @@ public final class ResultCache {
   /** An estimate of what an entry costs besides its rows. */
   private static final int ENTRY_BYTES = 500;
 
+  /**
+   * What the engines' answers were trusted under.
+   *
+   * @param quarantineAt the position of the quarantine's last change, which a release also raises
+   * @param builds those of the rewrite rules and of engine B
+   */
+  public record Era(long quarantineAt, long builds) {}
+
   /** {@code plan} is a {@link CachedPlan#stamp}. */
   public record Key(
-      Object plan,
-      Invocation.Question question,
-      @Nullable Engine forced,
-      long roleId,
-      Quarantine quarantine) {
+      Object plan, Invocation.Question question, @Nullable Engine forced, long roleId, Era era) {
     int bytes() {
       return question.parameters().remaining();
     }
@@ -64,14 +68,14 @@ public final class ResultCache {
       Invocation invocation,
       ReadPoint point,
       long roleId,
-      Quarantine quarantine,
+      Era era,
       Supplier<RowSource> engine,
       LongConsumer rowsFound) {
     List<Long> versions = new ArrayList<>();
     for (long id : plan.statement().tableIds()) {
       versions.add(requireNonNull(point.tables().get(id)).version());
     }
-    Key key = new Key(plan.stamp(), invocation.question(), invocation.forced(), roleId, quarantine);
+    Key key = new Key(plan.stamp(), invocation.question(), invocation.forced(), roleId, era);
     List<Chunk> cached = find(key, versions);
     if (cached == null) {
       return new Recording(key, versions, engine.get());

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.chain.Head;
@@ -105,6 +106,14 @@ public final class LockedRows {
     Map<RowKey, LockMode> taken = new HashMap<>();
     slots.forEach((key, slot) -> taken.put(key, slot.held));
     return taken;
+  }
+
+  /** The rows that it has taken, as they were before it changed any. */
+  public List<Row> found() {
+    return slots.entrySet().stream()
+        .filter(each -> each.getKey().primary())
+        .flatMap(each -> Stream.ofNullable(each.getValue().found.row()))
+        .toList();
   }
 
   /** Null if the transaction has the table to itself. */

@@ -2,7 +2,9 @@ package turntable.engine.write.apply;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -12,9 +14,12 @@ import turntable.engine.run.Execution;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.Proposal;
+import turntable.engineapi.Recomputation;
+import turntable.engineapi.Values;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Sample;
 import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Program;
@@ -41,16 +46,39 @@ public final class Preview {
   }
 
   /** The answers of a {@link Sample}. */
-  public static List<Answer> of(Execution execution) {
+  public static List<Answer> of(Execution execution, List<Recomputation> recomputations) {
     execution.fixDraws(DRAW);
     execution.loadTables();
     Preview preview = new Preview(execution);
+    if (!recomputations.isEmpty()) {
+      recomputations.forEach(preview::recompute);
+      return preview.answers;
+    }
     switch (execution.statement().program()) {
       case Program.Read<PlannedQuery>(var query) ->
           preview.run(query, () -> BatchRouting.open(execution, query));
       case Program.Write<PlannedQuery> write -> preview.write(write);
     }
     return preview.answers;
+  }
+
+  private void recompute(Recomputation wanted) {
+    Program.Write<PlannedQuery> write =
+        (Program.Write<PlannedQuery>) execution.statement().program();
+    Map<Source.Role, DataSource> given = new EnumMap<>(Source.Role.class);
+    for (Recomputation.Given each : wanted.given()) {
+      given.put(
+          each.role(),
+          MemorySource.ofRows(execution.typesOf(each.role()), Values.decodeRows(each.rows())));
+    }
+    if (wanted.hidden() != null) {
+      Snapshot table = execution.view(write.target()).own();
+      given.put(
+          Source.Role.TARGET,
+          table.with(execution.services().tables().decode(wanted.hidden(), table.definition())));
+    }
+    PlannedQuery query = write.queries().get(wanted.query());
+    run(query, () -> execution.open(query, given));
   }
 
   private void write(Program.Write<PlannedQuery> write) {
@@ -120,7 +148,7 @@ public final class Preview {
    */
   private List<@Nullable Object[]> run(PlannedQuery query, Supplier<BatchStream> open) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    if (answers.stream().allMatch(Answer::hasRows)) {
+    if (answers.isEmpty() || answers.getLast().hasRows()) {
       try (BatchStream stream = open.get()) {
         answers.add(Answer.read(stream, query.types(), execution.session(), MAX_ROWS, rows::add));
       } catch (SqlException e) {

@@ -239,6 +239,7 @@ public final class RowWrite {
     PlannedQuery update = onConflict.update();
     for (RowKey key : layout.arbiters(row, onConflict.arbiter())) {
       Row stored = update == null ? rows.occupant(key) : lockOccupant(key);
+      run.noteOccupant(key, stored);
       if (stored != null) {
         if (stored.stamp() != run.stamp()
             && run.request().mode() == Request.Mode.REPEATABLE_READ

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.Recomputations;
 import turntable.engine.run.Services;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Expectations;
@@ -127,22 +128,52 @@ public record WriteRun(
   }
 
   Snapshot without(Collection<RowKey> keys, Snapshot table) {
-    return table.with(
-        new Change.Rows(
-            keys.stream()
-                .map(key -> key.findIn(table))
-                .filter(Objects::nonNull)
-                .map(row -> new Row(row.id(), stamp, true, row.values()))
-                .toList()));
+    List<Row> deletions =
+        keys.stream()
+            .map(key -> key.findIn(table))
+            .filter(Objects::nonNull)
+            .map(row -> new Row(row.id(), stamp, true, row.values()))
+            .toList();
+    Snapshot rest = table.with(new Change.Rows(deletions));
+    Recomputations list = job.recomputations();
+    if (list != null) {
+      list.noteView(rest, table, deletions);
+    }
+    return rest;
+  }
+
+  /** From now on it computes what a {@link Preview} at its snapshot does not. */
+  public void noteBeyondSnapshot() {
+    Recomputations list = job.recomputations();
+    if (list != null) {
+      list.begin();
+    }
+  }
+
+  /** For an upsert that has found this at one of its keys. */
+  void noteOccupant(RowKey key, @Nullable Row row) {
+    if (request.attempt().verified()
+        && RowKey.stampOf(row)
+            != RowKey.stampOf(key.findIn(execution.view(program.target()).own()))) {
+      noteBeyondSnapshot();
+    }
+  }
+
+  /** Whether it must not commit before its proxy has compared the engines again. */
+  public boolean awaitsComparison() {
+    Recomputations list = job.recomputations();
+    return list != null && list.hasBegun();
   }
 
   /** What the write would do if its target held these rows. Other tables stay at the read point. */
   public List<Proposal> changesOver(DataSource target) {
+    noteBeyondSnapshot();
     return proposals(execution.open(program.changes(), Source.Role.TARGET, target));
   }
 
   /** For {@link SubqueryLocks}: the changes to these rows, among some that only lock them. */
   BatchStream changesTo(List<Row> picked) {
+    noteBeyondSnapshot();
     return execution.openFirst(
         requireNonNull(program.recheck()),
         Map.of(
@@ -299,6 +330,7 @@ public record WriteRun(
     if (request.mode() == Request.Mode.REPEATABLE_READ) {
       throw SqlException.concurrentUpdate();
     }
+    noteBeyondSnapshot();
   }
 
   /**

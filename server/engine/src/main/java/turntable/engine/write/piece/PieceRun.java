@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
+import turntable.engine.run.RecentRuns;
 import turntable.engine.run.Services;
 import turntable.engine.run.Speculation;
 import turntable.engine.write.rows.Layout;
@@ -29,6 +30,7 @@ import turntable.engineapi.Partnership.Output;
 import turntable.engineapi.Partnership.Stop;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Stage;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.IndexOffer;
@@ -63,6 +65,9 @@ final class PieceRun implements Speculation {
 
   /** That of the step that is being computed. */
   private StepMemo memo = new StepMemo(Map.of(), List.of());
+
+  /** Null unless that step is being noted for a sample. */
+  private RecentRuns.@Nullable Notes forSample;
 
   /** Whether it has guessed the result of one of the partner's steps. */
   private boolean unconfirmed;
@@ -461,14 +466,45 @@ final class PieceRun implements Speculation {
       other.forgetAsked(position);
     }
     work = 0;
-    StepResult result = compute.apply(arrival.step(index).within(this, parameters));
+    StepResult result = computeNoting(arrival.step(index).within(this, parameters), compute);
     memo.keep(result);
     arrival.keep(index, memo);
     return result;
   }
 
+  /** Of a write with triggers, only the first stage runs the statement as a sample would. */
+  private StepResult computeNoting(Execution step, Function<Execution, StepResult> compute) {
+    StagedWrite staged = call.stageOf(steps.get(position / 2));
+    RecentRuns.Notes notes =
+        staged == null || staged.stage().kind() == Stage.Kind.PROPOSE
+            ? services.recentRuns().start(step)
+            : null;
+    forSample = notes;
+    try {
+      return compute.apply(step);
+    } finally {
+      forSample = null;
+      if (notes != null) {
+        notes.keep();
+      }
+    }
+  }
+
+  private @Nullable Row noted(long tableId, @Nullable Row read) {
+    if (forSample != null && read != null) {
+      forSample.noteRead(tableId, read);
+    }
+    return read;
+  }
+
+  private List<Row> allNoted(long tableId, List<Row> read) {
+    read.forEach(row -> noted(tableId, row));
+    return read;
+  }
+
   @Nullable Row lookForWrite(long tableId, RowKey key, Program.Command command) {
-    return memo.<@Nullable Row>look(this, run -> run.findForWrite(tableId, key, command));
+    return noted(
+        tableId, memo.<@Nullable Row>look(this, run -> run.findForWrite(tableId, key, command)));
   }
 
   private @Nullable Row findForWrite(long tableId, RowKey key, Program.Command command) {
@@ -497,7 +533,7 @@ final class PieceRun implements Speculation {
       return new RowsByKey(
           new Layout((Definition.Table) relation.definition()),
           IndexOffer.NONE,
-          key -> findAtOther(id, key),
+          key -> noted(id, findAtOther(id, key)),
           () -> {
             throw refusal();
           });
@@ -506,8 +542,8 @@ final class PieceRun implements Speculation {
     return new RowsByKey(
         writer.layout(),
         writer.head().snapshot().indexes(),
-        key -> memo.<@Nullable Row>look(this, run -> run.tables.get(id).find(key)),
-        () -> memo.look(this, run -> run.scan(id)));
+        key -> noted(id, memo.<@Nullable Row>look(this, run -> run.tables.get(id).find(key))),
+        () -> allNoted(id, memo.look(this, run -> run.scan(id))));
   }
 
   private List<Row> scan(long tableId) {

@@ -24,7 +24,6 @@ import turntable.engineapi.Request;
 import turntable.kernel.vector.Batch;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Program;
-import turntable.sql.schema.PartitionBounds;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 
@@ -60,9 +59,7 @@ record StepWrite(
     }
     TableWriter writer = table.writer();
     Snapshot committed = writer.head().snapshot();
-    Request.Attempt attempt =
-        new Request.Attempt(
-            step.call(), table.target(), 0, 0, List.of(), PartitionBounds.NONE, List.of());
+    Request.Attempt attempt = new Request.Attempt(step.call(), table.target(), 0, 0);
     try (KeyLog log = new KeyLog(step.checks().stream().map(Piece.KeyCheck::watch).toList())) {
       WriteRun run =
           new WriteRun(

@@ -12,6 +12,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.Route;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
+import turntable.engineapi.StagedPart;
 import turntable.engineapi.Values;
 import turntable.proxy.dispatch.readset.ReadSet;
 import turntable.proxy.dispatch.retry.StalePlanException;
@@ -37,6 +38,9 @@ public record CallBasis(
     boolean pinned,
     @Nullable StagedWork work,
     @Nullable List<Call.Table> fixed) {
+  /** A run that waits to be sampled is charged to no session. */
+  private static final int MAX_KEPT_BYTES = 64 << 10;
+
   public CallBasis(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable StagedWork work) {
     this(point, snapshot, pinned, work, null);
   }
@@ -65,6 +69,14 @@ public record CallBasis(
         origin,
         pinned || (work != null && work.isOnlyLockedAfter(tableId, origin.position())),
         work);
+  }
+
+  /** Without the transaction's changes, if those are too large to keep. */
+  public RowsRead rowsReadBy(Statement statement) {
+    List<Call.Table> tables = tables(statement, null, null);
+    long bytes =
+        tables.stream().flatMap(table -> table.parts().stream()).mapToLong(StagedPart::bytes).sum();
+    return bytes <= MAX_KEPT_BYTES ? new RowsRead.In(tables) : RowsRead.AT_ITS_POINT;
   }
 
   /** The same rows, by the routes of a later read point. */

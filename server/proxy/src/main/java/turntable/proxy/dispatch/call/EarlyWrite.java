@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -123,6 +124,11 @@ public final class EarlyWrite implements Runner {
       statement.earlyOdds().wasted();
       throw doubt;
     }
+  }
+
+  @Override
+  public Supplier<RowsRead> rowsRead(Statement statement, ReadPoint point) {
+    return () -> RowsRead.BY_KEY;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch.call;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.witness.Sample;
@@ -38,4 +39,9 @@ public interface Runner {
    * is locked or committed.
    */
   Sample sample(Statement statement, Invocation invocation, ReadPoint point);
+
+  /** For a later sample. Call it just before {@link #run}, and what it returns just after. */
+  default Supplier<RowsRead> rowsRead(Statement statement, ReadPoint point) {
+    return () -> RowsRead.AT_ITS_POINT;
+  }
 }

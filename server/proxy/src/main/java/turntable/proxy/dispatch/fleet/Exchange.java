@@ -86,6 +86,7 @@ public final class Exchange {
   private volatile boolean cancelSent;
   private Consumer<Reply.Drew> draws = _ -> {};
   private Function<Supplier<Exchange>, Exchange> fetching = Supplier::get;
+  private Reply.@Nullable Recomputed recomputed;
   private int step;
   private boolean fetchesTracked;
   private BooleanSupplier lastChance = () -> false;
@@ -447,6 +448,10 @@ public final class Exchange {
         queued = waited.queued();
         answer = waited.reply();
       }
+      if (answer instanceof Reply.Recomputed beyond) {
+        recomputed = beyond;
+        answer = beyond.reply();
+      }
       excuse(queued, budget);
       budget.noteQueued(queued.nanos() - queued.excusedNanos());
       long worked = workedNanos(queued, false);
@@ -457,7 +462,10 @@ public final class Exchange {
           computed,
           !(answer instanceof Reply.Again));
       Reply taken = noteDraws(answer);
-      if (mayCommit && taken instanceof Reply.Written written && written.staged() == null) {
+      if (mayCommit
+          && recomputed == null
+          && taken instanceof Reply.Written written
+          && written.staged() == null) {
         Effect.noteMade();
       }
       if (!(taken instanceof Reply.Failed failed) || failed.state() != SqlState.SNAPSHOT_TOO_OLD) {
@@ -481,6 +489,11 @@ public final class Exchange {
       }
       throw failure;
     }
+  }
+
+  /** Null unless the reply that has been taken came inside one. */
+  public Reply.@Nullable Recomputed recomputed() {
+    return recomputed;
   }
 
   /** For a write that was given up and then found committed: its answer, if that has come. */

@@ -104,7 +104,7 @@ public final class Delivery {
   }
 
   /** The writer of its target, or of a table that it reads. */
-  private Member nodeFor(Statement statement) {
+  public Member nodeFor(Statement statement) {
     Relation target = statement.target();
     long[] tables = statement.tableIds();
     return tables.length == 0

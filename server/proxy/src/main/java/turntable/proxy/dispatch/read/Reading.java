@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Recomputation;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
@@ -47,6 +48,7 @@ public final class Reading {
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
   private SlowReads.@Nullable Place place;
+  private List<Recomputation> recomputations = List.of();
   private boolean resend;
   private int firstChunkBytes;
 
@@ -75,6 +77,12 @@ public final class Reading {
       return invocation.forced();
     }
     return largest != null ? largest.route().engine() : Engine.A;
+  }
+
+  /** A sample of only these runs of a write's queries. */
+  public Sample sample(List<Recomputation> wanted) {
+    recomputations = wanted;
+    return sample();
   }
 
   public Sample sample() {
@@ -207,7 +215,8 @@ public final class Reading {
 
   private Exchange send(Shipment shipment, Member node, long owner) {
     Request.Read read =
-        new Request.Read(scope.call(statement, shipment, invocation, node, resend), purpose);
+        new Request.Read(
+            scope.call(statement, shipment, invocation, node, resend), purpose, recomputations);
     Request request =
         new Request(
             links.newId(),

@@ -281,7 +281,7 @@ public final class SequenceUse {
         exchange
             .reply()
             .whenComplete((reply, _) -> {
-              if (reply != null && reply.withoutTimes() instanceof Reply.Drew drew) {
+              if (reply != null && reply.unwrapped() instanceof Reply.Drew drew) {
                 note(drew);
               }
               pending.remove(sent);

@@ -13,6 +13,7 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.SnapshotWrite;
 import turntable.engineapi.StagedPart;
+import turntable.engineapi.witness.Answer;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.result.HeldResult;
@@ -115,6 +116,7 @@ final class SnapshotWriting {
         attempt.noteCached();
         noteWritten(target);
         HeldResult last = attempt.collect(exchange, written);
+        write.requireAgreement(exchange);
         HeldResult rows = soFar == null ? last : soFar.answerWith(last);
         return finish(
             new Writing.Done(
@@ -123,6 +125,7 @@ final class SnapshotWriting {
       case Reply.PartlyWritten partly -> {
         soFar = soFar == null ? new WrittenSoFar() : soFar;
         soFar.add(partly, attempt.collect(exchange, partly.done()));
+        write.requireAgreement(exchange);
         write.budget.noteProgress();
         refresh();
       }
@@ -130,7 +133,13 @@ final class SnapshotWriting {
       case Reply.TableWasLocked(StagedPart lock) ->
           throw write.granted(lock, node, input instanceof Draft);
       case Reply.Again(Reply.Why why) -> prepareToRepeat(why, target);
-      default -> throw Exchange.errorOf(reply, write.invocation.cancellation());
+      default -> {
+        RuntimeException failure = Exchange.errorOf(reply, write.invocation.cancellation());
+        if (failure instanceof SqlException error && !Answer.isFault(error)) {
+          write.requireAgreement(exchange);
+        }
+        throw failure;
+      }
     }
     return null;
   }

@@ -89,7 +89,8 @@ final class WriteAttempt {
         step,
         write.invocation.watched().watches(),
         write.statement.partitions(),
-        write.invocation.ownStamps());
+        write.invocation.ownStamps(),
+        engine == Engine.B && write.invocation.guard().verifies());
   }
 
   Exchange send(Request.Write request) {

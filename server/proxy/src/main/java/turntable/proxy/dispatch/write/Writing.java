@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
@@ -22,12 +23,14 @@ import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
 import turntable.proxy.dispatch.commit.Committing;
+import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.lock.LockRequest;
 import turntable.proxy.dispatch.lock.TableGrantedException;
 import turntable.proxy.dispatch.result.HeldResult;
+import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.staged.LockCheck;
@@ -190,6 +193,18 @@ public final class Writing {
   /** Whether engine B has a form of it, and may be trusted with that. */
   boolean mayRunOnB() {
     return blockerOnB() == null && invocation.guard().admitsB(scope.point());
+  }
+
+  /**
+   * Compares the engines on what a verified write has computed beyond its snapshot, while it keeps
+   * its locks. Unless they agree, it starts again on A.
+   */
+  void requireAgreement(Exchange ended) {
+    Reply.Recomputed recomputed = ended.recomputed();
+    if (recomputed != null && !invocation.guard().admitsRecomputed(scope, recomputed.queries())) {
+      links.flip(new long[] {table.id()}, Engine.A, false, budget);
+      throw new RerunException.TableMoved();
+    }
   }
 
   @Nullable SqlException blockerOnB() {
