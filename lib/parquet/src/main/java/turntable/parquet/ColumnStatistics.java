@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
@@ -79,6 +80,18 @@ final class ColumnStatistics {
       }
     }
     return all;
+  }
+
+  /** Throws if a bound shows a time that no column can hold, such as one with nanoseconds. */
+  void requireReadableTimes() {
+    for (int group = 0; group < file.footer().getRow_groupsSize(); group++) {
+      Statistics statistics = chunk(group).getStatistics();
+      if (statistics != null && stored == Type.INT64) {
+        Stream.of(statistics.min_value, statistics.max_value)
+            .filter(bound -> bound != null && bound.remaining() == Long.BYTES)
+            .forEach(this::valueOf);
+      }
+    }
   }
 
   boolean mayMatch(int group, Restriction restriction) {

@@ -16,6 +16,8 @@ import turntable.parquet.page.Bytes;
 import turntable.parquet.page.Damage;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * What a file's footer says. It does not change, so any number of scans and threads may share it.
@@ -140,6 +142,16 @@ public final class ParquetFile {
     return column == null || !(field.shape() instanceof Field.Scalar)
         ? null
         : Damage.guarding(() -> new ColumnStatistics(this, column, field.type()).ofFile());
+  }
+
+  /** Throws if the footer already shows that a column has a time which cannot be read. */
+  public void requireReadableTimes(Field field) {
+    FileColumn column = find(field, columns);
+    if (column != null
+        && field.shape() instanceof Field.Scalar(SqlType type)
+        && Set.of(TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ).contains(type.kind())) {
+      new ColumnStatistics(this, column, type).requireReadableTimes();
+    }
   }
 
   List<FileColumn> columns() {

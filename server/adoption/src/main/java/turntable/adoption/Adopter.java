@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
 import turntable.blob.ForeignStore;
-import turntable.catalog.api.Entry;
 import turntable.controlapi.Adoption;
 import turntable.controlapi.TableName;
 import turntable.controlapi.TablePattern;
@@ -135,7 +134,7 @@ public final class Adopter {
     List<String> path = List.of(iceberg || location.endsWith("/") ? location : location + "/");
     Item same = entries.relation(schema, table);
     Adoption earlier =
-        same == null || same.kind() != Entry.Kind.TABLE ? null : Adoption.of(same.rel());
+        same == null || !Adoption.KINDS.contains(same.kind()) ? null : Adoption.of(same.rel());
     boolean again =
         earlier != null
             && earlier.kind() == kind

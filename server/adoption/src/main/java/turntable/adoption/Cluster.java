@@ -79,7 +79,9 @@ public final class Cluster implements AutoCloseable {
 
   /** The adopted tables, of all databases. */
   static Stream<Item> adoptedIn(Entries entries) {
-    return entries.ofKind(Entry.Kind.TABLE).filter(table -> Adoption.of(table.rel()) != null);
+    return Adoption.KINDS.stream()
+        .flatMap(entries::ofKind)
+        .filter(table -> Adoption.of(table.rel()) != null);
   }
 
   static Adoption adoptionOf(Item table) {

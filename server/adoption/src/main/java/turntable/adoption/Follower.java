@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
-import turntable.catalog.api.Entry;
 import turntable.controlapi.Adoption;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -45,16 +44,23 @@ public final class Follower implements AutoCloseable {
   /** The other sources share this many looks a second, which for 40,000 is one in 20 s each. */
   private static final int QUIET_LOOKS_PER_SECOND = 2_000;
 
-  /** A slow source, such as a huge folder, is looked at for a fifth of the time at most. */
+  /** A slow source, such as a huge folder, gets longer pauses. */
   private static final int PAUSES_PER_LOOK = 4;
 
-  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+  /** A look may have been slow through a fault, after which a table must soon be current. */
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(5);
 
   /** For each lake, so that one which hangs holds up no other. */
   private static final int LOOKS_AT_ONCE = 16;
 
-  /** A source that could not be reached for less than this is not worth reporting. */
+  /**
+   * A source that could not be reached for less than this is not worth reporting. Nor are reads
+   * refused for a shorter stop, as while a file is being written.
+   */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** The source has moved on, and the table could not follow from where it was. */
+  private record Stuck(ShownSnapshots.Known at, String reason, Deadline refusedFrom) {}
 
   /** One thread at a time looks at it, and others only read. */
   private static final class Watch {
@@ -67,6 +73,8 @@ public final class Follower implements AutoCloseable {
     /** When the last look began that ended without an error, by {@link System#nanoTime}. */
     volatile @Nullable Long currentAt;
 
+    volatile @Nullable Stuck stuck;
+    volatile Deadline watchedUntil = Deadline.after(Adoption.UNWATCHED_LIMIT);
     volatile Deadline busyUntil = Deadline.after(Duration.ZERO);
     volatile @Nullable Deadline reportAt;
 
@@ -93,6 +101,7 @@ public final class Follower implements AutoCloseable {
     this.isActive = isActive;
     snapshots = new ShownSnapshots(cluster);
     transport.serveBlocking(Adoption.STATUS, this::status);
+    transport.serveBlocking(Adoption.BEHIND, this::behind);
     ticker = Thread.ofPlatform().daemon().name("following lakes").start(this::run);
   }
 
@@ -111,6 +120,26 @@ public final class Follower implements AutoCloseable {
                   currentAt == null ? null : (System.nanoTime() - currentAt) / 1e9));
         });
     return new Adoption.Statuses(all);
+  }
+
+  private Adoption.Behinds behind(long[] tableIds) {
+    List<Adoption.Behind> all = new ArrayList<>();
+    for (long id : tableIds) {
+      Watch watch = watches.get(id);
+      if (watch == null || watch.adoption.taken() != null) {
+        continue;
+      }
+      Stuck stuck = watch.stuck;
+      // A command may have brought the table up to date since the last look.
+      if (stuck != null && stuck.refusedFrom().passed() && stuck.at().equals(snapshots.now(id))) {
+        all.add(new Adoption.Behind(id, stuck.reason(), true));
+      } else if (watch.watchedUntil.passed()) {
+        all.add(
+            new Adoption.Behind(
+                id, requireNonNullElse(watch.error, "the source does not answer"), false));
+      }
+    }
+    return new Adoption.Behinds(all);
   }
 
   /** How many tables have an error. */
@@ -148,7 +177,7 @@ public final class Follower implements AutoCloseable {
       definitionsAt = entries.definitionsAt();
       watches.keySet().removeIf(id -> entries.byId(id) == null);
       snapshots.keepOnly(entries);
-      entries.ofKind(Entry.Kind.TABLE).forEach(this::watch);
+      Adoption.KINDS.stream().flatMap(entries::ofKind).forEach(this::watch);
     }
     for (Watch watch : watches.values()) {
       if (!watch.looking && watch.due.passed()) {
@@ -193,19 +222,31 @@ public final class Follower implements AutoCloseable {
 
   private void lookAndReport(Watch watch) {
     long start = System.nanoTime();
+    ShownSnapshots.Known shown = null;
+    SourceState source = null;
     try {
       Adoption adoption = watch.adoption;
-      SourceState source = cluster.memory.during(host -> cluster.sources.look(adoption, host));
-      long looked = System.nanoTime();
       Adoption.Taken taken = adoption.taken();
-      report(watch, taken == null ? follow(watch, source) : alarm(taken, source));
+      shown = taken == null ? snapshots.now(watch.item.id()) : null;
+      source = cluster.memory.during(host -> cluster.sources.look(adoption, host));
+      long looked = System.nanoTime();
+      String error = taken == null ? follow(watch, shown, source) : alarm(taken, source);
+      noteStuck(watch, shown, error);
+      // The next look may well take as long.
+      watch.watchedUntil = Deadline.after(Adoption.UNWATCHED_LIMIT.plusNanos(looked - start));
+      report(watch, error);
       watch.reportAt = null;
-      if (watch.error == null) {
+      if (error == null) {
         watch.currentAt = start;
       }
       // Only the look is repeated when nothing has changed.
       start += System.nanoTime() - looked;
     } catch (RuntimeException e) {
+      boolean outOfReach =
+          source == null && e instanceof SqlException error && error.state() == SqlState.IO_ERROR;
+      if (!mayPass(e) && !outOfReach) {
+        noteStuck(watch, shown, messageOf(e));
+      }
       fail(watch, e);
     }
     long least =
@@ -218,8 +259,19 @@ public final class Follower implements AutoCloseable {
             Duration.ofNanos(Math.max(Math.max(least, pause), SHORTEST_PAUSE.toNanos())));
   }
 
-  private @Nullable String follow(Watch watch, SourceState source) {
-    if (snapshots.shows(watch.item.id(), source.origin().state())) {
+  private static void noteStuck(
+      Watch watch, ShownSnapshots.@Nullable Known shown, @Nullable String reason) {
+    Stuck before = watch.stuck;
+    watch.stuck =
+        shown == null || reason == null
+            ? null
+            : new Stuck(
+                shown, reason, before == null ? Deadline.after(PATIENCE) : before.refusedFrom());
+  }
+
+  private @Nullable String follow(
+      Watch watch, ShownSnapshots.@Nullable Known shown, SourceState source) {
+    if (shown != null && Long.valueOf(source.origin().state()).equals(shown.state())) {
       return source.doubt();
     }
     Optional<CatchUp.Reached> reached = new CatchUp(cluster, false).run(watch.item.id());
@@ -248,19 +300,26 @@ public final class Follower implements AutoCloseable {
     if (closed) {
       return;
     }
-    boolean passing =
-        failure instanceof RpcException
-            || failure instanceof BlobException
-            || (failure instanceof SqlException error
-                && error.state() == SqlState.SERIALIZATION_FAILURE);
+    boolean passing = mayPass(failure);
     Deadline reportAt = requireNonNullElse(watch.reportAt, Deadline.after(PATIENCE));
     watch.reportAt = reportAt;
     if (!passing && !(failure instanceof SqlException) && watch.error == null) {
       LOG.error("following table {} failed", watch.item.name(), failure);
     }
     if (!passing || reportAt.passed()) {
-      report(watch, requireNonNullElse(failure.getMessage(), failure.toString()));
+      report(watch, messageOf(failure));
     }
+  }
+
+  private static boolean mayPass(RuntimeException failure) {
+    return failure instanceof RpcException
+        || failure instanceof BlobException
+        || (failure instanceof SqlException error
+            && error.state() == SqlState.SERIALIZATION_FAILURE);
+  }
+
+  private static String messageOf(RuntimeException failure) {
+    return requireNonNullElse(failure.getMessage(), failure.toString());
   }
 
   private static void report(Watch watch, @Nullable String error) {

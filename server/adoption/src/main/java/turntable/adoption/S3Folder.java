@@ -30,6 +30,11 @@ record S3Folder(ForeignStore service, String root) implements ForeignStore {
   }
 
   @Override
+  public void requireUnchanged(Entry file) {
+    serving(file.location()).requireUnchanged(file);
+  }
+
+  @Override
   public List<Dated> list(String folder, Predicate<Dated> wanted) {
     return serving(folder).list(folder, wanted);
   }

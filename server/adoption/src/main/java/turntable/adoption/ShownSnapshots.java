@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.Adoption;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.net.Transport;
 import turntable.table.AdoptedTables;
 import turntable.table.TableHistory;
@@ -40,14 +41,22 @@ final class ShownSnapshots {
         .gather(Gatherers.mapConcurrent(Adopter.TABLES_AT_ONCE, this::shownAt))
         .flatMap(Optional::stream)
         .forEach(table -> snapshots.put(table.tableId(), table.snapshotId()));
+    // A partition has no head of its own.
+    Entries entries = cluster.entries();
+    for (long id : tableIds) {
+      if (entries.byId(id) instanceof Item item
+          && item.partition() != null
+          && Adoption.of(item.rel()) instanceof Adoption adoption
+          && adoption.taken() instanceof Adoption.Taken taken) {
+        snapshots.put(id, taken.snapshotId());
+      }
+    }
     return snapshots;
   }
 
-  /** Whether a table shows this state of its source now, whoever has brought it there. */
-  boolean shows(long tableId, long state) {
-    return heads(List.of(tableId))
-        .flatMap(head -> shownAt(head).stream())
-        .anyMatch(table -> Long.valueOf(state).equals(table.state()));
+  /** What a table shows now, whoever has brought it there. Null if it has been dropped. */
+  @Nullable Known now(long tableId) {
+    return heads(List.of(tableId)).findFirst().flatMap(this::shownAt).orElse(null);
   }
 
   private Stream<TableHead> heads(List<Long> tableIds) {

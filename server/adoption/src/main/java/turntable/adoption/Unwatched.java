@@ -7,8 +7,6 @@ import turntable.metadata.Item;
 
 /** The state of adopted tables, for a node that has no {@link Follower}. */
 public final class Unwatched {
-  private static final String WHY = "no controller is running, so the source is not watched";
-
   private final Cluster cluster;
   private final ShownSnapshots snapshots;
 
@@ -30,6 +28,6 @@ public final class Unwatched {
   /** For a table that has been taken over, an error would say that its source has changed. */
   private static @Nullable String errorOf(@Nullable Item table) {
     Adoption adoption = table == null ? null : Adoption.of(table.rel());
-    return adoption != null && adoption.taken() == null ? WHY : null;
+    return adoption != null && adoption.taken() == null ? Adoption.UNWATCHED : null;
   }
 }

@@ -1,8 +1,10 @@
 package turntable.controlapi;
 
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
 import turntable.net.Method;
 import turntable.net.codec.Codec;
 import turntable.sql.schema.StoredObject;
@@ -25,6 +27,18 @@ public record Adoption(
   /** Takes the ids of adopted tables. */
   public static final Method<long[], Statuses> STATUS =
       Method.of("adoption.status", long[].class, Statuses.class);
+
+  /** Takes the ids of followed tables, and gives those that may not be read as current. */
+  public static final Method<long[], Behinds> BEHIND =
+      Method.of("adoption.behind", long[].class, Behinds.class);
+
+  /** A table passes for current this long without a look, which outlasts a controller's restart. */
+  public static final Duration UNWATCHED_LIMIT = Duration.ofMinutes(1);
+
+  /** A table that is taken over keeps its mark as a partition, which is a view. */
+  public static final List<Entry.Kind> KINDS = List.of(Entry.Kind.TABLE, Entry.Kind.VIEW);
+
+  public static final String UNWATCHED = "no controller is running, so the source is not watched";
 
   /** Its last word is the version of the format. */
   private static final String MARK = "adopted 1 ";
@@ -52,6 +66,11 @@ public record Adoption(
       long tableId, long snapshotId, @Nullable String error, @Nullable Double lagSeconds) {}
 
   public record Statuses(List<Status> all) {}
+
+  /** {@code movedOn} if the source is known to have changed, and not just out of reach. */
+  public record Behind(long tableId, String reason, boolean movedOn) {}
+
+  public record Behinds(List<Behind> all) {}
 
   public static @Nullable Adoption of(StoredObject.Rel table) {
     for (String option : table.options()) {

@@ -263,8 +263,8 @@ public final class EngineProtocol {
 
   public record TableAt(long tableId, long position) {}
 
-  /** {@code done} of {@code total} steps. */
-  public record IndexBuild(long tableId, long done, long total) {}
+  /** {@code done} of {@code total} steps. It has a {@code badFile} if it has just failed on one. */
+  public record IndexBuild(long tableId, long done, long total, Reply.@Nullable Failed badFile) {}
 
   public record IndexBuilds(List<IndexBuild> builds) {}
 

@@ -3,8 +3,10 @@ package turntable.engine;
 import java.time.Duration;
 import turntable.engineapi.CandidateCheck;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
 import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.sql.SqlException;
 import turntable.table.Tables;
 import turntable.table.read.ChangedRowsCheck;
 
@@ -24,7 +26,13 @@ final class IndexService {
             new EngineProtocol.IndexBuilds(
                 tables.indexBuilds().stream()
                     .map(build ->
-                        new EngineProtocol.IndexBuild(build.tableId(), build.done(), build.total()))
+                        new EngineProtocol.IndexBuild(
+                            build.tableId(),
+                            build.done(),
+                            build.total(),
+                            build.badFile() instanceof SqlException error
+                                ? Reply.Failed.of(error)
+                                : null))
                     .toList()));
     transport.serveBlocking(CandidateCheck.METHOD, request -> check(request, tables));
   }

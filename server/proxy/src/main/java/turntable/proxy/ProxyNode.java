@@ -63,6 +63,7 @@ import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.statistics.Statistics;
 import turntable.proxy.system.SystemViews;
+import turntable.proxy.transaction.StoppedSources;
 import turntable.proxy.wire.Listener;
 import turntable.sql.memory.MemoryAccount;
 
@@ -160,6 +161,7 @@ public final class ProxyNode implements AutoCloseable {
                 .flatMap(List::stream)
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
             subscriptions,
+            new StoppedSources(transport, catalog),
             timer);
     catalog.joinHolding(settings.self(), dispatcher.openWork()::oldestPositions);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
@@ -176,6 +178,7 @@ public final class ProxyNode implements AutoCloseable {
     Balance.keep(transport, services, departures);
     var _ =
         services.timer().scheduleWithFixedDelay(others::noteFleet, 0, 250, TimeUnit.MILLISECONDS);
+    var _ = timer.scheduleWithFixedDelay(services.sources()::noteFleet, 0, 1, TimeUnit.SECONDS);
     Ports ports = new Ports(transport, listener, predecessor);
     try {
       sqlPort = ports.listen(settings.host(), settings.sqlPort(), false);

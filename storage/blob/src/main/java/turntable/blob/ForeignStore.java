@@ -27,6 +27,13 @@ public interface ForeignStore extends AutoCloseable {
 
   Entry stat(String location);
 
+  /** Throws unless {@link #read} would find this state of the file. */
+  default void requireUnchanged(Entry file) {
+    if (!stat(file.location()).equals(file)) {
+      throw changed(file);
+    }
+  }
+
   /** The wanted files in and below a folder, whose location ends with a slash. */
   List<Dated> list(String folder, Predicate<Dated> wanted);
 
@@ -44,7 +51,10 @@ public interface ForeignStore extends AutoCloseable {
         Reason.DENIED, "it is not under " + folder + "; adopt's --root names a wider folder");
   }
 
-  static BlobException changed() {
-    return new BlobException(Reason.MISSING, "it has changed since it was first seen");
+  static BlobException changed(Entry file) {
+    return new BlobException(
+        Reason.MISSING,
+        "it has changed since it was first seen, with %d bytes at the version %s"
+            .formatted(file.size(), file.version()));
   }
 }

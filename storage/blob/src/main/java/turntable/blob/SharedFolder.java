@@ -166,15 +166,13 @@ public record SharedFolder(Path root, Links links) implements ForeignStore {
       channel.position(position);
       for (ByteBuffer rest = ByteBuffer.wrap(into, start, length); rest.hasRemaining(); ) {
         if (channel.read(rest) < 0) {
-          throw ForeignStore.changed();
+          throw ForeignStore.changed(file);
         }
       }
     } catch (IOException e) {
       throw failure(e);
     }
-    if (!stat(file.location()).equals(file)) {
-      throw ForeignStore.changed();
-    }
+    requireUnchanged(file);
   }
 
   /** A part of the path may have become a link since it was checked, so no link is followed. */

@@ -40,6 +40,13 @@ public final class FileErrors {
             .from(error.origin());
   }
 
+  /**
+   * Whether it is about a file that is missing, changed, damaged, or has a value that is refused.
+   */
+  public static boolean isLasting(SqlException error) {
+    return error.state().code().matches("58030|XX001|0A000|22...|42...");
+  }
+
   /** Only an outage asks for a retry. */
   static SqlException of(BlobException failure) {
     boolean passing = failure.reason() == BlobException.Reason.UNAVAILABLE;

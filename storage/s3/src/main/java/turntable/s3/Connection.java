@@ -16,6 +16,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -114,6 +115,8 @@ final class Connection implements AutoCloseable {
    */
   void list(
       String failure, ListObjectsV2Request.Builder next, Predicate<List<S3Object>> wantsMore) {
+    // A key may have characters that XML cannot hold. The client decodes them again.
+    next.encodingType(EncodingType.URL);
     for (int repeats = 0; repeats < MAX_REPEATS_OF_A_PAGE; ) {
       ListObjectsV2Request request = next.build();
       ListObjectsV2Response page =

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Entry;
 import turntable.controlapi.Adoption;
 import turntable.controlapi.TableName;
 import turntable.metadata.Entries;
@@ -34,8 +33,8 @@ final class AdoptedView {
     Entries entries = session.entries();
     return named
         .map(some -> ControlViews.tables(some, entries))
-        .orElseGet(() -> entries.ofKind(Entry.Kind.TABLE))
-        .filter(table -> table.kind() == Entry.Kind.TABLE && Adoption.of(table.rel()) != null)
+        .orElseGet(() -> Adoption.KINDS.stream().flatMap(entries::ofKind))
+        .filter(table -> Adoption.KINDS.contains(table.kind()) && Adoption.of(table.rel()) != null)
         .gather(Gatherers.windowFixed(TABLES_PER_REQUEST))
         .map(some -> some.stream().mapToLong(Item::id).toArray())
         .flatMap(ids -> ask(controller, ids).stream())

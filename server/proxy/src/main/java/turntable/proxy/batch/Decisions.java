@@ -228,7 +228,11 @@ final class Decisions {
   private @Nullable KnownTable lookUp(Name name, Entries entries) {
     Relation table = TextForm.tableOf(name.spelled(), namesOf(name.audience(), entries)::findTable);
     Item item = table == null ? null : entries.byId(table.id());
-    return table == null || item == null || item.isMaterialized() || item.partitioning() != null
+    return table == null
+            || item == null
+            || item.isMaterialized()
+            || item.partitioning() != null
+            || item.isFollowed()
         ? null
         : known(item, table);
   }

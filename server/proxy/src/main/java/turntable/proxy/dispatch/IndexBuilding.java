@@ -14,10 +14,12 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.CandidateCheck;
 import turntable.engineapi.CandidateCheck.Reached;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
+import turntable.net.Transport;
 import turntable.proxy.dispatch.fleet.Errand;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.retry.Cancellation;
@@ -121,6 +123,9 @@ public final class IndexBuilding {
         try {
           return head == null ? ifDropped : work.apply(new Newest(head, point.position()));
         } catch (RpcException e) {
+          if (node != null && e.reason() == RpcException.Reason.HANDLER_FAILED) {
+            requireNoBadFile(node);
+          }
           node = null;
           budget.backOff("no engine node could work on the index in time: " + e.getMessage());
         }
@@ -150,8 +155,22 @@ public final class IndexBuilding {
     return answer;
   }
 
+  /** No retry cures that, so the client is told. */
+  private void requireNoBadFile(Member builder) {
+    for (EngineProtocol.IndexBuild build :
+        Transport.await(buildsOn(builder).exceptionally(_ -> List.of()))) {
+      if (build.tableId() == tableId && build.badFile() instanceof Reply.Failed failure) {
+        throw failure.toException();
+      }
+    }
+  }
+
   /** Grows when this table's build gets on, or those that it is queued behind. */
   private CompletableFuture<Long> stepsDoneOn(Member builder) {
+    return buildsOn(builder).thenApply(builds -> noteSteps(builder, builds));
+  }
+
+  private CompletableFuture<List<EngineProtocol.IndexBuild>> buildsOn(Member builder) {
     return links
         .transport()
         .call(
@@ -159,7 +178,7 @@ public final class IndexBuilding {
             EngineProtocol.INDEX_BUILDS,
             Method.NOTHING,
             Deadline.after(TimeLimits.SILENCE))
-        .thenApply(all -> noteSteps(builder, all.builds()));
+        .thenApply(EngineProtocol.IndexBuilds::builds);
   }
 
   /** A build that fails and starts again gets on only once it is past where it had been. */

@@ -33,6 +33,8 @@ public sealed interface Authority {
       past.requireRows(host.state().role().id(), snapshot.plan());
     }
     require(snapshot.plan().bound().uses(), snapshot.entries(), host);
+    // The reason names the source's files, so it is only for those who may read the table.
+    host.transaction().view().requireSourcesFollowed(snapshot.plan());
   }
 
   /** Throws unless it has what a statement uses. */

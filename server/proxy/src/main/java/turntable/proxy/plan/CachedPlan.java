@@ -53,6 +53,8 @@ import turntable.sql.type.SqlType;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
 public final class CachedPlan {
+  private static final long[] NO_TABLES = {};
+
   private final Statement statement;
   private final NameContext scope;
   private final Object stamp;
@@ -88,6 +90,9 @@ public final class CachedPlan {
 
   /** Set before the plan is shared. */
   private boolean computesInProxy;
+
+  /** Set before the plan is shared. */
+  private long[] followedIds = NO_TABLES;
 
   /** Takes what {@code form} was bound to, and the names that served. */
   public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
@@ -125,7 +130,8 @@ public final class CachedPlan {
   private static boolean arePlain(List<Names.Lookup> lookups) {
     for (Names.Lookup lookup : lookups) {
       Item table = lookup.found();
-      if (table != null && (table.isMaterialized() || table.partitioning() != null)) {
+      if (table != null
+          && (table.isMaterialized() || table.partitioning() != null || table.isFollowed())) {
         return false;
       }
     }
@@ -209,6 +215,10 @@ public final class CachedPlan {
       statement.notePartitions(PartitionTree.of(table, names.entries()).allBounds());
     }
 
+    followedIds =
+        Arrays.stream(statement.tableIds())
+            .filter(id -> names.entries().byId(id) instanceof Item item && item.isFollowed())
+            .toArray();
     this.constantErrors = constantErrors;
     scope = names.scope();
     lookups = names.lookups();
@@ -217,6 +227,11 @@ public final class CachedPlan {
         lookups.stream().anyMatch(each -> each.found() != null || !Routine.isSlotName(each.name()));
     agreedWith = names.entries().stamp();
     fields = fieldsOf(bound);
+  }
+
+  /** Those of its tables that follow a lake. */
+  public long[] followedIds() {
+    return followedIds;
   }
 
   /** Its {@link #fields} on similar tables, given by slot. */
@@ -247,6 +262,7 @@ public final class CachedPlan {
   /** See {@link #inProxy}. */
   private CachedPlan(CachedPlan model) {
     statement = model.statement.asWritten(model.written());
+    followedIds = model.followedIds;
     scope = model.scope;
     stamp = new Object();
     lookups = model.lookups;

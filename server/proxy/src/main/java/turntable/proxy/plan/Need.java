@@ -17,6 +17,8 @@ import turntable.sql.plan.Source;
  */
 enum Need {
   TABLES,
+  /** One of its tables follows a lake, and may have stopped. */
+  SOURCES,
   WRITER,
   /** It is a write that does not name its rows by key, or that could not run twice. */
   SEARCH,
@@ -48,6 +50,7 @@ enum Need {
     found
         .add(of(bound.volatility()))
         .add(plan.statement().tableIds().length == 0 ? null : TABLES)
+        .add(plan.followedIds().length == 0 ? null : SOURCES)
         .add(plan.steps().isEmpty() ? null : STEPS)
         .add(RowSteps.areNeeded(bound) ? ROW_STEPS : null)
         .add(plan.callsRoutines() ? ROUTINES : null)

@@ -9,6 +9,7 @@ import static turntable.proxy.plan.Need.SAVED_ROWS;
 import static turntable.proxy.plan.Need.SEARCH;
 import static turntable.proxy.plan.Need.SESSION;
 import static turntable.proxy.plan.Need.SESSION_VALUES;
+import static turntable.proxy.plan.Need.SOURCES;
 import static turntable.proxy.plan.Need.SUPPLIED_ROWS;
 import static turntable.proxy.plan.Need.TABLES;
 import static turntable.proxy.plan.Need.VOLATILE_CALLS;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public enum Path {
   /** One request to one engine. */
-  ENGINE_READ(null, TABLES, SAVED_ROWS, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
+  ENGINE_READ(null, TABLES, SOURCES, SAVED_ROWS, SESSION_VALUES, CLOCK, VOLATILE_CALLS),
   /** The proxy's own kernel runs it, and its functions, on any rows that engines send. */
   PROXY_READ(ENGINE_READ, SESSION, ROUTINES),
   /** Its table's writer runs it whole. */

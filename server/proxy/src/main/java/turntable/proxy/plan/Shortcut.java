@@ -24,6 +24,7 @@ import static turntable.proxy.plan.Need.OTHERS_LOCKS;
 import static turntable.proxy.plan.Need.SAVED_ROWS;
 import static turntable.proxy.plan.Need.SEARCH;
 import static turntable.proxy.plan.Need.SESSION_VALUES;
+import static turntable.proxy.plan.Need.SOURCES;
 import static turntable.proxy.plan.Need.TABLES;
 import static turntable.proxy.plan.Need.VOLATILE_CALLS;
 import static turntable.proxy.plan.Need.WRITER;
@@ -60,7 +61,7 @@ public enum Shortcut {
   /** The answer of an earlier run on the same versions. */
   CACHED_RESULT(
       Set.of(),
-      Set.of(TABLES, SESSION_VALUES),
+      Set.of(TABLES, SOURCES, SESSION_VALUES),
       Conditions.of(
           TRACED,
           FORCED_ENGINE,

@@ -17,6 +17,7 @@ import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.proxy.statistics.Statistics;
 import turntable.proxy.transaction.ClusterAccess;
+import turntable.proxy.transaction.StoppedSources;
 import turntable.sql.memory.MemoryAccount;
 
 /** What all the sessions of one proxy share. */
@@ -38,6 +39,7 @@ public record Services(
     Numbers entryIds,
     Map<String, Procedure> procedures,
     SubscriptionCommands subscriptions,
+    StoppedSources sources,
     ScheduledExecutorService timer) {
   /** For the sessions of one database. */
   public Services in(long database) {
@@ -59,10 +61,11 @@ public record Services(
         entryIds,
         procedures,
         subscriptions,
+        sources,
         timer);
   }
 
   ClusterAccess cluster() {
-    return new ClusterAccess(mirror, dispatcher, entryIds);
+    return new ClusterAccess(mirror, dispatcher, entryIds, sources);
   }
 }

@@ -87,7 +87,21 @@ record SnapshotDefinitions(long position, Entries entries) {
     }
     Definition former = withNewerTypes(then, committed, mayStoreOldValue(plan));
     return former.equals(now.rel().definition())
-        || (former instanceof Definition.Table table && rowsFit(table, now, plan.bound()));
+        || (former instanceof Definition.Table table
+            && rowsFit(table, now, plan.bound())
+            && !(then.isFollowed() && showsOtherColumns(table, now, plan.bound())));
+  }
+
+  /**
+   * A lake changes its columns together with its rows, and waits for no reader. So old rows must
+   * not get a new column, nor lose one in a statement that may have asked for all.
+   */
+  private static boolean showsOtherColumns(
+      Definition.Table then, Item table, BoundStatement statement) {
+    List<Integer> now = table.table().columns().stream().map(TableColumn::id).toList();
+    List<Integer> used = now.stream().filter(id -> statement.uses(table.id(), id)).toList();
+    List<Integer> before = then.columns().stream().map(TableColumn::id).toList();
+    return !before.containsAll(used) || (used.equals(now) && !now.containsAll(before));
   }
 
   /**

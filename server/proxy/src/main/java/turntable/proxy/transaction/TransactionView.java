@@ -3,7 +3,9 @@ package turntable.proxy.transaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class TransactionView {
 
   /** The tables whose rows its schema changes checked or rewrote in a state after its snapshot. */
   private final List<Long> pastSnapshot = new ArrayList<>();
+
+  /** The followed tables that were current when they were first read at its snapshot. */
+  private final Set<Long> currentAtSnapshot = new HashSet<>();
 
   private Sight sight = Sight.ISOLATED;
   private long filling;
@@ -157,6 +162,22 @@ public final class TransactionView {
     }
   }
 
+  /** Refuses to read a followed table that has stopped, except as it was at an earlier time. */
+  public void requireSourcesFollowed(CachedPlan plan) {
+    long[] followed = plan.followedIds();
+    if (followed.length == 0 || transaction.past().isEntered()) {
+      return;
+    }
+    cluster
+        .sources()
+        .requireCurrent(
+            LongStream.of(followed).filter(id -> !currentAtSnapshot.contains(id)).toArray(),
+            transaction.entries());
+    if (snapshot != null) {
+      LongStream.of(followed).forEach(currentAtSnapshot::add);
+    }
+  }
+
   /**
    * PostgreSQL has no conflict over a row that TRUNCATE or a rewrite has taken since the snapshot.
    */
@@ -260,6 +281,7 @@ public final class TransactionView {
   void clear() {
     reads.forgetAfter(0);
     pastSnapshot.clear();
+    currentAtSnapshot.clear();
     snapshot = null;
     rewound = null;
   }

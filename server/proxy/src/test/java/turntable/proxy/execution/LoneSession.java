@@ -47,6 +47,7 @@ import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.settings.StartupSettings;
 import turntable.proxy.statistics.Statistics;
 import turntable.proxy.system.SystemViews;
+import turntable.proxy.transaction.StoppedSources;
 import turntable.sql.SqlException;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Access;
@@ -108,6 +109,7 @@ final class LoneSession implements AutoCloseable {
             Numbers.entryIds(catalog),
             Map.of(),
             new SubscriptionCommands(new ControllerClient(transport, catalog), records),
+            new StoppedSources(transport, catalog),
             Executors.newSingleThreadScheduledExecutor());
     Item role = createRole("admin", ROLE);
     createRole("owner", OWNER);

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import turntable.blob.ForeignStore;
 import turntable.blob.ForeignStore.Entry;
 import turntable.lake.Fact;
@@ -46,8 +48,9 @@ public final class FolderSource {
    * The data files of a folder at one time, in order of name.
    *
    * @param empty have no bytes. Writers leave such files, and make them before they write.
+   * @param unfinished see {@link JobMarks#unfinished}
    */
-  public record Listing(List<Entry> files, Set<String> empty) {}
+  public record Listing(List<Entry> files, Set<String> empty, Set<String> unfinished) {}
 
   private final String folder;
   private final ForeignStore store;
@@ -64,14 +67,23 @@ public final class FolderSource {
   }
 
   public Listing list() {
+    JobMarks marks = new JobMarks();
     List<Entry> all =
-        FileErrors.list(folder, store, file -> HivePaths.isData(pathOf(file.entry()))).stream()
+        FileErrors.list(
+                folder,
+                store,
+                file -> {
+                  marks.note(pathOf(file.entry()), file.writtenAt());
+                  return HivePaths.isData(pathOf(file.entry()));
+                })
+            .stream()
             .map(ForeignStore.Dated::entry)
             .sorted(Comparator.comparing(Entry::location))
             .toList();
     return new Listing(
         all.stream().filter(file -> file.size() > 0).toList(),
-        all.stream().filter(file -> file.size() == 0).map(Entry::location).collect(toSet()));
+        all.stream().filter(file -> file.size() == 0).map(Entry::location).collect(toSet()),
+        marks.unfinished());
   }
 
   public LakeSnapshot describe(Listing listing, LakeSnapshot previous) {
@@ -81,13 +93,35 @@ public final class FolderSource {
             file.location(), new SqlException(SqlState.IO_ERROR, "it had rows, and is now empty"));
       }
     }
+    // A new table has no earlier state to stay at.
+    if (!previous.columns().isEmpty()) {
+      listing.unfinished().forEach(job -> requireUnchanged(job, listing, previous));
+    }
     List<Found> files = find(listing.files(), previous);
+    List<Field> stored = previous.columns().stream().map(LakeColumn::field).toList();
+    try {
+      stored = union(stored, files);
+    } catch (SqlException conflict) {
+      if (stored.isEmpty()) {
+        throw conflict;
+      }
+      // A type may be that of NULLs, or of a file that has gone. Only the footers can tell,
+      // and one of them mostly does.
+      Stream<Found> probe =
+          files.stream()
+              .filter(file -> file.fields().isEmpty())
+              .limit(1)
+              .map(file -> footerOf(file.entry(), new HashMap<>()));
+      union(List.of(), Stream.concat(probe, files.stream()).toList());
+      files = find(listing.files(), LakeSnapshot.NONE);
+      stored = afresh(stored, files);
+    }
     if (files.isEmpty() && previous.columns().isEmpty()) {
       throw new SqlException(SqlState.IO_ERROR, "\"" + folder + "\" holds no Parquet file");
     }
     List<Map<String, String>> partitions = partitionsOf(files);
     Map<String, LakeColumn> columns = new HashMap<>();
-    List<LakeColumn> ordered = numbered(fieldsOf(previous, files, partitions));
+    List<LakeColumn> ordered = numbered(withPartitions(stored, partitions));
     ordered.forEach(column -> columns.put(column.name(), column));
     Succession next = new Succession(previous);
     Map<String, Boolean> storedEarlier = new HashMap<>();
@@ -120,6 +154,34 @@ public final class FolderSource {
     return next.finish(0, ordered);
   }
 
+  private void requireUnchanged(String job, Listing listing, LakeSnapshot previous) {
+    Predicate<Entry> isOfJob = file -> pathOf(file).startsWith(job);
+    Set<Entry> now = listing.files().stream().filter(isOfJob).collect(toSet());
+    previous.files().stream()
+        .map(LakeFile::entry)
+        .filter(isOfJob)
+        .forEach(file -> {
+          if (!now.remove(file)) {
+            throw unfinished(job);
+          }
+        });
+    // A snapshot leaves out the files that have no rows.
+    if (now.stream().anyMatch(file -> footerOf(file, new HashMap<>()).rows() > 0)) {
+      throw unfinished(job);
+    }
+  }
+
+  private SqlException unfinished(String job) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "a job has written a part of its files; if it has failed, remove those and \"%s%s_temporary\""
+            .formatted(folder, job));
+  }
+
+  private Found footerOf(Entry entry, Map<List<Field>, List<Field>> schemas) {
+    return FileErrors.naming(entry.location(), () -> readFooter(entry, schemas));
+  }
+
   private String pathOf(Entry file) {
     return file.location().substring(folder.length());
   }
@@ -132,10 +194,7 @@ public final class FolderSource {
         entries,
         entry -> {
           LakeFile file = known.get(entry);
-          Found found =
-              file == null
-                  ? FileErrors.naming(entry.location(), () -> readFooter(entry, schemas))
-                  : recall(file, previous.columns());
+          Found found = file == null ? footerOf(entry, schemas) : recall(file, previous.columns());
           host.reserve(Succession.bytesOf(found.facts(), 0));
           return found;
         },
@@ -159,6 +218,7 @@ public final class FolderSource {
           IntStream.range(0, file.columnNames().size()).mapToObj(file::field).toList();
       Map<String, List<Fact>> facts = new HashMap<>();
       for (Field field : fields) {
+        file.requireReadableTimes(field);
         Bounds bounds = file.bounds(Shapes.settled(field));
         if (bounds != null) {
           facts.put(field.name(), List.of(new Fact.Within(bounds)));
@@ -188,14 +248,29 @@ public final class FolderSource {
   }
 
   /** A folder cannot say that it has dropped a column, so every earlier one stays. */
-  private static List<Field> fieldsOf(
-      LakeSnapshot previous, List<Found> files, List<Map<String, String>> partitions) {
-    List<Field> fields = previous.columns().stream().map(LakeColumn::field).toList();
+  private static List<Field> union(List<Field> earlier, List<Found> files) {
+    List<Field> fields = earlier;
     for (Found file : files) {
       List<Field> before = fields;
       fields =
           FileErrors.naming(file.entry().location(), () -> Shapes.union(before, file.fields()));
     }
+    return fields;
+  }
+
+  /** The earlier columns keep their places, and also their types where the files go with those. */
+  private static List<Field> afresh(List<Field> earlier, List<Found> files) {
+    List<Field> found = union(List.of(), files);
+    return Shapes.union(
+        earlier.stream()
+            .map(field ->
+                Shapes.goesWith(field, found) ? field : Field.named(field.name(), Shapes.OF_NULLS))
+            .toList(),
+        found);
+  }
+
+  private static List<Field> withPartitions(
+      List<Field> fields, List<Map<String, String>> partitions) {
     List<Field> all = new ArrayList<>(fields.stream().map(Shapes::settled).toList());
     for (String name : partitions.isEmpty() ? Set.<String>of() : partitions.getFirst().keySet()) {
       if (all.stream().noneMatch(field -> field.name().equals(name))) {

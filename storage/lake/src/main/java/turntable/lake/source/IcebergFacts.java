@@ -1,5 +1,6 @@
 package turntable.lake.source;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.io.UncheckedIOException;
@@ -55,6 +56,11 @@ final class IcebergFacts {
 
   private void addPartition(PartitionField part, Type type, @Nullable Object value) {
     if (part.transform().isIdentity()) {
+      // PyIceberg's add_files goes by the bounds, so a partition may have a file with NULLs too.
+      if (value != null
+          && requireNonNullElse(find(file.nullValueCounts(), part.sourceId()), 0L) > 0) {
+        return;
+      }
       facts
           .computeIfAbsent(part.sourceId(), _ -> new ArrayList<>())
           .add(new Fact.Constant(value == null ? null : valueOf(type, value)));

@@ -15,7 +15,7 @@ import turntable.sql.type.TypeKind;
 
 /** Finds the columns that hold all of a folder's files, whose schemas may have grown over time. */
 final class Shapes {
-  private static final Shape OF_NULLS = new Scalar(SqlType.UNKNOWN);
+  static final Shape OF_NULLS = new Scalar(SqlType.UNKNOWN);
   private static final List<List<TypeKind>> WIDENINGS =
       List.of(
           List.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8),
@@ -35,6 +35,15 @@ final class Shapes {
     return shapes.entrySet().stream()
         .map(each -> Field.named(each.getKey(), each.getValue()))
         .toList();
+  }
+
+  static boolean goesWith(Field field, List<Field> others) {
+    try {
+      union(List.of(field), others);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   private static Shape wider(Shape left, Shape right, String name) {

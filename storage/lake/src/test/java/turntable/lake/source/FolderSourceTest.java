@@ -158,6 +158,39 @@ final class FolderSourceTest {
   }
 
   @Test
+  void aJobIsShownOnlyOnceItHasFinished() throws Exception {
+    write("a", "SELECT 1 AS id");
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    Path last = write("_temporary/0/task/c", "SELECT 3 AS id");
+    assertThat(describe("t", before).files()).hasSize(1);
+    write("b", "SELECT 2 AS id");
+    assertFails(() -> describe("t", before), SqlState.SERIALIZATION_FAILURE, "t/_temporary");
+    Files.move(last, directory.resolve("t/c"));
+    assertThat(describe("t", before).files()).hasSize(3);
+  }
+
+  @Test
+  void aColumnTakesAnotherTypeOnceNoFileHasTheFirst() throws Exception {
+    Path withdrawn = write("a", "SELECT 1 AS id, 'x' AS refund, 1 AS gone");
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    write("b", "SELECT 30 AS refund, 2 AS id");
+    assertFails(() -> describe("t", before), SqlState.FEATURE_NOT_SUPPORTED, "\"refund\"");
+    Files.delete(withdrawn);
+    LakeSnapshot after = describe("t", before);
+    assertThat(Scans.columnsOf(after))
+        .containsExactly("id integer", "refund integer", "gone integer");
+    assertThat(scans().rows(after).stream().map(Answers::text)).containsExactly("[2, 30, null]");
+  }
+
+  @Test
+  void aTimeWithNanosecondsIsRefusedByName() throws Exception {
+    write("a", "SELECT '2026-01-01 00:00:00.000001'::timestamp_ns AS t");
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    write("b", "SELECT '2026-01-01 00:00:00.000001001'::timestamp_ns AS t");
+    assertFails(() -> describe("t", before), SqlState.DATETIME_FIELD_OVERFLOW, "t/b", "nanos");
+  }
+
+  @Test
   void aMissingFolderOrAStrayFileIsNamed() throws Exception {
     assertFails(() -> describe("t", LakeSnapshot.NONE), SqlState.IO_ERROR, "/t/", "does not exist");
     write("a", "SELECT 1 AS id");

@@ -80,6 +80,11 @@ record CachedStore(ForeignStore store, SharedCache cache) implements ForeignStor
   }
 
   @Override
+  public void requireUnchanged(Entry file) {
+    store.requireUnchanged(file);
+  }
+
+  @Override
   public List<Dated> list(String folder, Predicate<Dated> wanted) {
     return store.list(folder, wanted);
   }

@@ -14,13 +14,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Hold;
 import turntable.catalog.api.TableLog;
+import turntable.lake.FileErrors;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.sql.SqlException;
 import turntable.table.TableHistory;
 import turntable.table.format.Checkpoint;
 import turntable.table.index.IndexBuilder;
@@ -34,8 +37,12 @@ import turntable.table.layer.Run;
  * and whoever goes on after a failure repeats one run's work at most.
  */
 public final class IndexUpkeep implements AutoCloseable {
-  /** How far a build has got, in steps of which each row has two for each index. */
-  public record Progress(long tableId, long done, long total) {}
+  /**
+   * How far a build has got, in steps of which each row has two for each index.
+   *
+   * @param badFile why it has just failed, if an adopted file cannot be read on any node
+   */
+  public record Progress(long tableId, long done, long total, @Nullable SqlException badFile) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(IndexUpkeep.class);
   private static final int TABLES_AT_ONCE = 4;
@@ -83,7 +90,8 @@ public final class IndexUpkeep implements AutoCloseable {
   public List<Progress> progress() {
     return builds.values().stream()
         .map(build ->
-            new Progress(build.tableId, Math.min(build.done.get(), build.total), build.total))
+            new Progress(
+                build.tableId, Math.min(build.done.get(), build.total), build.total, build.badFile))
         .toList();
   }
 
@@ -139,6 +147,7 @@ public final class IndexUpkeep implements AutoCloseable {
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final AtomicLong done = new AtomicLong();
     private volatile long total;
+    private volatile @Nullable SqlException badFile;
     private volatile Deadline recheck = Deadline.after(RECHECK);
 
     Build(long tableId, long position) {
@@ -189,8 +198,15 @@ public final class IndexUpkeep implements AutoCloseable {
         }
       } catch (CancellationException e) {
         LOG.debug("The index build of table {} starts afresh: {}", tableId, e.getMessage());
+      } catch (SqlException e) {
+        unbuilt.add(e);
       }
       if (!unbuilt.isEmpty()) {
+        if (run.isForeign()
+            && unbuilt.peek() instanceof SqlException error
+            && FileErrors.isLasting(error)) {
+          badFile = error;
+        }
         throw unbuilt.remove();
       }
       done.set(after);

@@ -217,9 +217,7 @@ public final class TableCheck {
 
     private static Optional<String> faultOf(ForeignStore.Entry file, ForeignStore lake) {
       try {
-        if (!lake.stat(file.location()).equals(file)) {
-          throw ForeignStore.changed();
-        }
+        lake.requireUnchanged(file);
         return Optional.empty();
       } catch (BlobException e) {
         return Optional.of(file.location() + ": " + e.getMessage());

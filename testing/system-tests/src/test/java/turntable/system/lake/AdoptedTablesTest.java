@@ -167,7 +167,7 @@ final class AdoptedTablesTest extends ClusterWithLake {
     lake.run("table('%s').update_schema().delete_column('ratio').commit()", name);
     Polling.until(() -> adopted("state", name).equals("stopped"));
     assertThat(adopted("error", name)).contains("\"ratio\"", "view ratios");
-    assertThat(query("SELECT count(ratio) FROM live.ratios")).isEqualTo("2250");
+    Polling.until(() -> query("SELECT count(ratio) FROM live.ratios").startsWith("error 55000"));
     run("DROP VIEW live.ratios");
     awaitHead(name);
     assertThat(query("SELECT ratio FROM live.payments")).startsWith("error 42703");
@@ -316,7 +316,7 @@ final class AdoptedTablesTest extends ClusterWithLake {
         lake.run("((t := table('disk.t', local)).append(batch(1)), t.metadata_location)[1]");
     Polling.until(() -> adopted("state", "public.from_file").equals("stopped"));
     assertThat(takeOver("from_file").output()).contains("Refused", second);
-    assertThat(query("SELECT count(*) FROM from_file")).isEqualTo("10");
+    Polling.until(() -> query("SELECT count(*) FROM from_file").contains(second));
 
     cluster.turntable("adopt", "--location", second, "--as", "from_file").checked();
     assertThat(cluster.turntable("adopt", "--location", first, "--as", "from_file").output())

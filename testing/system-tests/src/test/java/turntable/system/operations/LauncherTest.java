@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,12 +35,18 @@ class LauncherTest {
     assertThat(refused.output()).contains(command + " needs a checkout");
   }
 
+  @Test
+  void javaGetsALocaleThatCanNameAnyFile(@TempDir Path root) throws IOException {
+    assertThat(launch(root, "up", "0").checked()).contains("UTF-8");
+  }
+
   private static Shell.Result launch(Path root, String command, String rehearsal)
       throws IOException {
     Path jdk = Files.createDirectories(root.resolve("jdk/bin")).getParent();
     Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"25\"\n");
     for (String program : List.of("bin/java", "bin/javac")) {
-      Files.writeString(jdk.resolve(program), "#!/bin/bash\necho \"${!#}\" >>\"$0.log\"\n");
+      Files.writeString(
+          jdk.resolve(program), "#!/bin/bash\necho \"${!#}\" >>\"$0.log\"\nlocale charmap\n");
       Files.setPosixFilePermissions(
           jdk.resolve(program), PosixFilePermissions.fromString("rwx------"));
     }
@@ -48,7 +55,8 @@ class LauncherTest {
     Files.copy(Path.of("../../turntable"), launcher, StandardCopyOption.COPY_ATTRIBUTES);
 
     return Shell.run(
-        Map.of("JAVA_HOME", jdk.toString(), "TURNTABLE_REHEARSAL_SECONDS", rehearsal),
+        Map.of(
+            "JAVA_HOME", jdk.toString(), "TURNTABLE_REHEARSAL_SECONDS", rehearsal, "LC_ALL", "C"),
         List.of(launcher.toString(), command));
   }
 }
