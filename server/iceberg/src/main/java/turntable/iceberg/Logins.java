@@ -210,6 +210,13 @@ final class Logins {
         : confirmed(entries -> entries.byId(claim.roleId()));
   }
 
+  /** The same role, with the definitions of this moment. */
+  Caller again(Caller caller) {
+    return confirmed(entries -> entries.byId(caller.role().id()))
+        .orElseThrow(() -> new Refusal(Refusal.Kind.NOT_LOGGED_IN, "the role has been dropped"))
+        .admitted();
+  }
+
   private Optional<Caller> confirmed(Function<Entries, @Nullable Item> find) {
     Deadline deadline = Deadline.after(CATALOG_WAIT);
     ReadPoint point = Transport.await(catalog.readPoint(new long[0], deadline));

@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.BaseTable;
@@ -27,6 +28,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.TableLog;
 import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.sql.SqlException;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.table.export.Export;
@@ -72,19 +74,36 @@ final class Publisher {
     this.exporter = exporter;
   }
 
-  /** The head at {@code position} or later. */
-  Published publish(long tableId, long position) {
-    TableLog now =
+  /**
+   * The head at {@code position} or later. {@code requireMeant} runs after each look at the table,
+   * and throws unless the reader's name for it has meant it all along.
+   */
+  Published publish(long tableId, long position, Runnable requireMeant) {
+    Optional<TableLog> found =
         Transport.await(
-                catalog.tableLog(tableId, Long.MAX_VALUE, position, Deadline.after(CATALOG_WAIT)))
-            .orElseThrow(() -> new Refusal(Refusal.Kind.NOT_FOUND, "the table has been dropped"));
+            catalog.tableLog(tableId, Long.MAX_VALUE, position, Deadline.after(CATALOG_WAIT)));
+    requireMeant.run();
+    TableLog now =
+        found.orElseThrow(() -> new Refusal(Refusal.Kind.NOT_FOUND, "the table has been dropped"));
     // What is kept under a head is that version or a later one, so it is new enough for all who see
     // that head.
     Head head = new Head(tableId, now.head().version(), now.head().definedAt());
     Published published = recent.getIfPresent(head);
     if (published == null) {
       try (var _ = turns.take()) {
-        published = describe(exporter.export(tableId, now.position(), Publisher::requireFit));
+        published =
+            describe(
+                exporter.export(
+                    tableId,
+                    now.position(),
+                    table -> {
+                      requireMeant.run();
+                      requireFit(table);
+                    }));
+      } catch (SqlException failure) {
+        // It may have been dropped for another of its name.
+        requireMeant.run();
+        throw failure;
       }
       recent.put(head, published);
     }

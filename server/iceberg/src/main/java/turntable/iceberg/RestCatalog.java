@@ -1,6 +1,7 @@
 package turntable.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.iceberg.Logins.Caller;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.http.Exchange;
 import turntable.sql.schema.Access.Privilege;
@@ -42,6 +44,16 @@ final class RestCatalog implements Requests.Service {
 
   /** Any will do, but a client without one looks it up at AWS. */
   private static final String REGION = "us-east-1";
+
+  /** Each fails only if its table is changed in the moment after its name is looked up. */
+  private static final int MAX_ATTEMPTS = 10;
+
+  /** The name that was asked for may have gone to another table. */
+  private static final class Redefined extends RuntimeException {
+    Redefined() {
+      super(null, null, false, false);
+    }
+  }
 
   private final ObjectMapper json = new ObjectMapper();
   private final Logins logins;
@@ -68,8 +80,20 @@ final class RestCatalog implements Requests.Service {
     Object body =
         path.equals("/v1/config")
             ? Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS)
-            : read(exchange, caller, path);
+            : readCurrent(exchange, caller, path);
     send(exchange, method.equals("HEAD") ? 204 : 200, body);
+  }
+
+  private Object readCurrent(Exchange exchange, Caller first, String path) {
+    Caller caller = first;
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      try {
+        return read(exchange, caller, path);
+      } catch (Redefined _) {
+        caller = logins.again(caller);
+      }
+    }
+    throw new Refusal(Refusal.Kind.UNAVAILABLE, "the table's definition keeps changing; try again");
   }
 
   private Object read(Exchange exchange, Caller caller, String path) {
@@ -157,7 +181,8 @@ final class RestCatalog implements Requests.Service {
   }
 
   private Object load(Exchange exchange, Caller caller, Item table) {
-    Publisher.Published published = publisher.publish(table.id(), caller.position());
+    Publisher.Published published =
+        publisher.publish(table.id(), caller.position(), () -> requireUnchanged(table, caller));
     Logins.Key key = logins.newKey(caller, published.listing());
     // The address by which the client came is the one that is known to work for it.
     String endpoint =
@@ -181,6 +206,19 @@ final class RestCatalog implements Requests.Service {
             REGION,
             "client.region",
             REGION));
+  }
+
+  /** Comparing names would miss one that has gone to another table and come back. */
+  private void requireUnchanged(Item table, Caller caller) {
+    Entries now = logins.again(caller).entries();
+    for (long id : List.of(table.id(), table.parent())) {
+      Item item = now.byId(id);
+      if (item == null
+          || item.entry().definedAt()
+              != requireNonNull(caller.entries().byId(id)).entry().definedAt()) {
+        throw new Redefined();
+      }
+    }
   }
 
   /**

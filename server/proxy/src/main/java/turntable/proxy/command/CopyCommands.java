@@ -152,8 +152,11 @@ final class CopyCommands {
   }
 
   long unload(Statement.CopyTo copy, Call call) {
-    if (copy.table() != null && session.transaction().sharesWork(call.place())) {
+    PlaceInTransaction place = call.place();
+    if (copy.table() != null) {
       lock(copy.table(), LockMode.ACCESS_SHARE);
+      // The query must not give that lock up to start again.
+      place = place.isAlone() ? PlaceInTransaction.LAST : place;
     }
     Planned query =
         copy.query() != null
@@ -167,8 +170,7 @@ final class CopyCommands {
     List<String> names = requireNonNull(query.fields()).stream().map(Field::name).toList();
     CopyOptions options = CopyOptions.of(copy.options(), false, names);
     // The export can still fail after the query has ended, so a write must not commit by itself.
-    PlaceInTransaction place =
-        requireNonNull(query.plan()).writes() ? PlaceInTransaction.FOLLOWED : call.place();
+    place = requireNonNull(query.plan()).writes() ? PlaceInTransaction.FOLLOWED : place;
     try (Answer answer =
         executor.run(query, new Call(List.of(), List.of(options.binary()), place))) {
       CopyOut out = new CopyOut(connection.replies(), names, options);

@@ -65,15 +65,21 @@ class BehindSchemaChangesTest extends TwoClients {
   }
 
   @ParameterizedTest
-  @CsvSource({"ALTER TABLE t ADD w int DEFAULT 5, '1,10,5'", "ALTER TABLE t DROP v, 1"})
-  void copyTo(String change, String row) throws SQLException {
+  @CsvSource({
+    "ALTER TABLE t ADD w int DEFAULT 5, BEGIN, '1,10,5'",
+    "ALTER TABLE t DROP v, BEGIN, 1",
+    "ALTER TABLE t ADD w int DEFAULT 5, SELECT, '1,10,5'",
+    "ALTER TABLE t DROP v, SELECT, 1",
+    "ALTER TABLE t RENAME v TO old; ALTER TABLE t ADD v int, SELECT, '1,10,'"
+  })
+  void copyTo(String change, String before, String row) throws SQLException {
     Copy unload =
         copy -> {
           StringWriter rows = new StringWriter();
           copy.copyOut("COPY t TO STDOUT CSV", rows);
           return rows.toString();
         };
-    assertThat(copyBehind(change, "BEGIN", unload)).isEqualTo(row + "\n");
+    assertThat(copyBehind(change, before, unload)).isEqualTo(row + "\n");
   }
 
   @Test

@@ -179,6 +179,9 @@ public final class CatchUp implements WrittenRegion {
 
   @Override
   public boolean overlaps(Locks.Region other) {
+    if (movedTo.stream().anyMatch(other::covers)) {
+      return true;
+    }
     if (other instanceof WrittenRegion written && written.isApartFrom(draft)) {
       return false;
     }
