@@ -477,6 +477,7 @@ public final class SessionWorkspace implements Workspace {
                 insertOfStoredRows(table, query, List.of(), Set.of()),
                 List.of(),
                 new Execution.Load(null, false)));
+    transaction.view().noteCopy(from, table);
     transaction.setChecks(waiting);
   }
 

@@ -238,6 +238,13 @@ public final class TransactionView {
     return seeing(Sight.OF_SCHEMA_CHANGE, statements);
   }
 
+  /** Rows that are newer than the snapshot stay so in the table that they are copied to. */
+  public void noteCopy(List<Item> from, Item to) {
+    if (from.stream().map(Item::id).anyMatch(pastSnapshot::contains)) {
+      pastSnapshot.add(to.id());
+    }
+  }
+
   /** Which rows a statement sees. */
   public enum Sight {
     /** Those that the isolation level shows. */

@@ -27,6 +27,25 @@ class SnapshotsTest extends TwoClients {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"ATTACH PARTITION part FOR VALUES IN (1)", "DETACH PARTITION part"})
+  void rowsThatItsOwnChangeOfPartitionsHasMovedAreNotNewerThanItsSnapshot(String change) {
+    one.must("ROLLBACK");
+    other.must(
+        "CREATE TABLE whole (id int PRIMARY KEY, balance int) PARTITION BY LIST (id)",
+        change.startsWith("ATTACH")
+            ? "CREATE TABLE part (LIKE whole INCLUDING ALL)"
+            : "CREATE TABLE part PARTITION OF whole FOR VALUES IN (1)",
+        "INSERT INTO part VALUES (1, 100)");
+    one.must("BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE part");
+    other.must("UPDATE part SET balance = balance + 50");
+    one.must("ALTER TABLE whole " + change, "SAVEPOINT moved");
+
+    assertThat(one.run("SELECT balance FROM part")).isIn("100", REFUSED);
+    one.must("ROLLBACK TO moved");
+    assertThat(one.run("UPDATE part SET balance = 90")).isEqualTo(REFUSED);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "ALTER TABLE t ALTER amount TYPE bigint",
