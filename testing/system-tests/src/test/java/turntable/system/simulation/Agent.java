@@ -34,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Rewrites classes as they load so that they call {@link Hooks}. The product then runs as it is,
@@ -64,6 +65,7 @@ public final class Agent implements ClassFileTransformer {
   private final Set<String> replacedNames = new HashSet<>();
   private final Map<String, MethodTypeDesc> bodies = new HashMap<>();
   private final Set<String> withNewBodies = new HashSet<>();
+  private final AtomicInteger sites = new AtomicInteger();
 
   private Agent(boolean wholeNodes) {
     for (Method method : wholeNodes ? NodeHooks.class.getMethods() : new Method[0]) {
@@ -234,7 +236,8 @@ public final class Agent implements ClassFileTransformer {
                     call.typeSymbol().parameterCount()
                         + (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1)));
         if (preempted && owner.startsWith("java/util/concurrent/")) {
-          code.invokestatic(hooks, "mayPreempt", MethodTypeDesc.ofDescriptor("()V"));
+          code.loadConstant(sites.incrementAndGet())
+              .invokestatic(hooks, "mayPreempt", MethodTypeDesc.ofDescriptor("(I)V"));
         }
         if (replacement == null) {
           code.with(call);

@@ -39,7 +39,8 @@ public final class Hooks {
 
     Future<?> schedule(Runnable task, long nanos);
 
-    boolean preempts();
+    /** {@code site} numbers the place in the code. */
+    boolean preempts(int site);
   }
 
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -201,8 +202,8 @@ public final class Hooks {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, yielding is the way to requeue.
-  public static void mayPreempt() {
-    if (Thread.currentThread().isVirtual() && host.preempts()) {
+  public static void mayPreempt(int site) {
+    if (Thread.currentThread().isVirtual() && host.preempts(site)) {
       Thread.yield();
     }
   }

@@ -1,5 +1,6 @@
 package turntable.system.simulation;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,11 @@ import turntable.catalog.simulation.World;
 final class Threads implements Hooks.Host {
   private static final long WAKE_UP_NANOS = 60_000;
   private static final long STALL_NANOS = 20_000_000;
+  private static final long RARE_STALL_NANOS = 2_000_000;
+
+  /** A place in the code is rare if it has had less than one in so many of all steps. */
+  private static final int RARE_SHARE = 500;
+
   private static final long MONITOR_RETRY_NANOS = 500_000;
   private static final Method UNBLOCK;
 
@@ -39,6 +45,13 @@ final class Threads implements Hooks.Host {
   private Group current;
   private long drawnAt;
   private long draws;
+
+  private boolean stallsInRareCode;
+  private final Int2LongOpenHashMap visits = new Int2LongOpenHashMap();
+  private long steps;
+
+  /** For the thread that is about to yield. */
+  private long nextStallNanos;
 
   Threads(World world, Weather weather) {
     this.world = world;
@@ -131,8 +144,11 @@ final class Threads implements Hooks.Host {
     }
 
     private void soon(Runnable turn) {
+      long stall = nextStallNanos;
+      nextStallNanos = 0;
       world.at(
           world.now()
+              + stall
               + world.random.nextLong(
                   world.oneIn(weather.stalledThread()) ? STALL_NANOS : WAKE_UP_NANOS),
           () -> {
@@ -193,7 +209,15 @@ final class Threads implements Hooks.Host {
   }
 
   @Override
-  public boolean preempts() {
+  public boolean preempts(int site) {
+    if (stallsInRareCode && visits.addTo(site, 1) < ++steps / RARE_SHARE && world.oneIn(2)) {
+      nextStallNanos = world.random.nextLong(RARE_STALL_NANOS);
+      return true;
+    }
     return world.oneIn(weather.preemption());
+  }
+
+  void setStallsInRareCode(boolean on) {
+    stallsInRareCode = on;
   }
 }

@@ -57,6 +57,8 @@ final class VirtualTime implements InvocationInterceptor {
         .isEmpty()) {
       throw new IllegalStateException("JUnit would run @AutoClose on a real thread; use @AfterAll");
     }
+    THREADS.setStallsInRareCode(
+        test.getRequiredTestClass().isAnnotationPresent(StallsInRareCode.class));
     return simulate(call);
   }
 
@@ -169,8 +171,8 @@ final class VirtualTime implements InvocationInterceptor {
     }
 
     @Override
-    public boolean preempts() {
-      return THREADS.preempts();
+    public boolean preempts(int site) {
+      return THREADS.preempts(site);
     }
   }
 }
