@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +25,8 @@ class CatalogErrorsTest {
         "%s"
       })
   void neitherTheErrorNorTheClientsLogShowsTheToken(String refusal) throws IOException {
-    HttpServer catalog = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer catalog =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     catalog.createContext(
         "/",
         exchange -> {
