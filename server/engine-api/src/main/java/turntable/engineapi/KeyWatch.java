@@ -16,6 +16,7 @@ import turntable.sql.schema.PartitionBounds;
  * @param deferred whether the checks will wait beyond the statement
  * @param partitions for those that will, if the table is divided
  * @param copyStamp that of rows which the transaction has only copied, and not changed; or zero
+ * @param causes the places of the columns by whose old values a key's action finds its rows
  */
 public record KeyWatch(
     List<Integer> columns,
@@ -23,9 +24,16 @@ public record KeyWatch(
     boolean partlyNull,
     boolean deferred,
     @Nullable PartitionBounds partitions,
-    long copyStamp) {
+    long copyStamp,
+    @Nullable List<Integer> causes) {
   /** For one statement, and for all that a transaction leaves to its commit. */
   public static final int MAX_BYTES = 32 << 20;
+
+  public KeyWatch withCauses(List<Integer> places) {
+    return places.isEmpty()
+        ? this
+        : new KeyWatch(columns, referenced, partlyNull, deferred, partitions, copyStamp, places);
+  }
 
   public static SqlException tooMany() {
     return new SqlException(

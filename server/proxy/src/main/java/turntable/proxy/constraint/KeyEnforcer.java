@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.KeyReport;
+import turntable.engineapi.KeyWatch;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
@@ -40,7 +41,6 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
-import turntable.sql.schema.KeyRules;
 import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.Trigger;
@@ -54,9 +54,9 @@ import turntable.sql.type.TypeKind;
  * parent that has lost its key holds that locked, so no new child can come while it looks for the
  * old ones.
  */
-final class KeyEnforcer implements AfterWrites.Queue {
-  /** Each takes two statements, so more would be slow. */
-  private static final int MOST_DEFAULTS_IN_TURN = 100;
+final class KeyEnforcer implements AfterWrites.Queue, KeyOrder.Statements {
+  /** Bounds the memory for putting them in order. */
+  private static final int MOST_TURNS_AT_ONCE = 65_536;
 
   /** Many keys are checked in one statement, and it is unlikely that all could be spared. */
   private static final int MAX_KEYS_TO_SPARE = 16;
@@ -70,16 +70,21 @@ final class KeyEnforcer implements AfterWrites.Queue {
 
   private final EventQueue events;
 
+  /** As in {@link KeyWatch}, while an action runs for several parents. */
+  private List<Integer> causes = List.of();
+
   /** Some keys of one side of a foreign key. */
   private record Keys(KeyChange change, List<SqlType> types, List<List<@Nullable Object>> values) {
     Keys part(int from, int to) {
       return new Keys(change, types, values.subList(from, to));
     }
 
+    KeyList list() {
+      return new KeyList(types, values);
+    }
+
     Stream<Keys> batches() {
-      return new KeyList(types, values)
-          .batches()
-          .map(batch -> new Keys(change, types, batch.keys()));
+      return list().batches().map(batch -> new Keys(change, types, batch.keys()));
     }
   }
 
@@ -100,22 +105,32 @@ final class KeyEnforcer implements AfterWrites.Queue {
   public Result watch(
       Confirmed confirmed, Invocation invocation, Function<Invocation, Result> send) {
     List<KeySides.Side> sides = KeySides.of(confirmed.plan(), confirmed.entries(), transaction);
-    WatchedKeys watched = new WatchedKeys(sides.stream().map(KeySides.Side::watch).toList());
+    WatchedKeys watched =
+        new WatchedKeys(sides.stream().map(side -> side.watch().withCauses(causes)).toList());
     Result result = send.apply(invocation.watching(watched));
-    List<KeyChange> changes = new ArrayList<>(0);
+    boolean inTurns = !causes.isEmpty();
+    List<KeyChange> turns = new ArrayList<>(0);
+    List<KeyChange> whole = new ArrayList<>(0);
+    // The sides of a parent come first.
     for (int i = 0; i < sides.size(); i++) {
+      KeyWatch watch = sides.get(i).watch();
       KeyReport report = watched.reportOf(i);
       boolean holdsOff = !report.partitions().isEmpty() || report.trailLength() > 0;
-      if (report.keys().length > 0 || (holdsOff && sides.get(i).watch().deferred())) {
-        changes.add(
-            new KeyChange(
-                sides.get(i).keyId(),
-                sides.get(i).watch().referenced(),
-                namedBy(confirmed),
-                report));
+      if (report.keys().length > 0 || (holdsOff && watch.deferred())) {
+        KeyChange change =
+            new KeyChange(sides.get(i).keyId(), watch.referenced(), namedBy(confirmed), report);
+        inTurns |= watch.referenced();
+        if (watch.referenced() || (inTurns && !watch.deferred())) {
+          turns.add(change);
+        } else {
+          whole.add(change.with(report.withoutTurns()));
+        }
       }
     }
-    events.addKeys(changes);
+    events.addKeys(
+        turns.isEmpty()
+            ? whole
+            : Stream.concat(KeyTurns.of(turns).stream(), whole.stream()).toList());
     return result;
   }
 
@@ -143,13 +158,27 @@ final class KeyEnforcer implements AfterWrites.Queue {
       if (key == null) {
         continue;
       }
-      if (!change.ofParent()) {
+      if (change.report().turns() == null || events.isAmongTriggers(change)) {
         checkAmongTriggers(key, change);
-        continue;
+      } else {
+        new KeyOrder(transaction, events, this).takeAll(turnsFrom(change));
       }
-      new KeyOrder(transaction.entries(), this::anyChildren, this::act)
-          .actOn(withSiblings(key, change));
     }
+  }
+
+  /** Takes from the queue what follows, up to a trigger or a deferred check of a child. */
+  private List<KeyChange> turnsFrom(KeyChange first) {
+    List<KeyChange> turns = new ArrayList<>();
+    for (KeyChange next = first; next != null; ) {
+      turns.add(next);
+      next = turns.size() < MOST_TURNS_AT_ONCE ? events.takeKeysIf(this::joinsTurns) : null;
+    }
+    return turns;
+  }
+
+  private boolean joinsTurns(KeyChange change) {
+    Item key = change.ofParent() ? null : transaction.entries().byId(change.keyId());
+    return key == null || !transaction.checks().defersAny(key, false);
   }
 
   /**
@@ -184,27 +213,36 @@ final class KeyEnforcer implements AfterWrites.Queue {
             .allMatch(this::locksParents);
   }
 
-  /** Takes from the queue what the same write did to other keys of this parent. */
-  private List<KeyChange> withSiblings(Item key, KeyChange first) {
-    List<KeyChange> all = new ArrayList<>(List.of(first));
-    for (KeyChange next; (next = events.peekKeys()) != null && next.ofParent(); ) {
-      Item other = transaction.entries().byId(next.keyId());
-      if (other == null
-          || other.foreignKey().parent().tableId() != key.foreignKey().parent().tableId()
-          || all.stream().anyMatch(each -> each.keyId() == other.id())) {
-        break;
-      }
-      all.add(requireNonNull(events.fireToNextKeys()));
-    }
-    return all;
-  }
-
-  private boolean anyChildren(KeyChange change) {
-    Link link =
-        Link.of(requireNonNull(transaction.entries().byId(change.keyId())), transaction.entries());
+  @Override
+  public boolean anyChildren(KeyChange change) {
+    Link link = linkOf(change);
     return oldKeys(link, change, change.rows())
         .batches()
         .anyMatch(batch -> findsChild(batch, false, false));
+  }
+
+  @Override
+  public boolean mayOvertake(KeyLot earlier, KeyLot later) {
+    KeyChange first = earlier.change();
+    KeyChange second = later.change();
+    Keys ones = oldKeys(linkOf(first), first, first.rows());
+    Keys others = oldKeys(linkOf(second), second, second.rows());
+    return !ones.list().fitsArrays()
+        || !others.list().fitsArrays()
+        || run(
+                ones,
+                Execution.Snapshot.NEWEST,
+                queries ->
+                    queries.findOvertaken(
+                        earlier.numbers(),
+                        new KeyQueries(linkOf(second), others.list()),
+                        later.numbers()))
+            > 0;
+  }
+
+  private Link linkOf(KeyChange change) {
+    Entries entries = transaction.entries();
+    return Link.of(requireNonNull(entries.byId(change.keyId())), entries);
   }
 
   private static Keys oldKeys(Link link, KeyChange change, List<List<@Nullable Object>> rows) {
@@ -213,13 +251,19 @@ final class KeyEnforcer implements AfterWrites.Queue {
     return keys(link, change, gone);
   }
 
-  private void act(KeyChange change) {
-    Item key = requireNonNull(transaction.entries().byId(change.keyId()));
-    int width = key.foreignKey().parent().columnIds().size();
-    Map<Boolean, List<List<@Nullable Object>>> deleted =
-        change.rows().stream().collect(Collectors.partitioningBy(row -> row.size() == width));
-    act(key, change, requireNonNull(deleted.get(true)), true);
-    act(key, change, requireNonNull(deleted.get(false)), false);
+  @Override
+  public void take(KeyChange change, List<Integer> places) {
+    Item key = transaction.entries().byId(change.keyId());
+    if (key != null && change.ofParent()) {
+      causes = places;
+      try {
+        act(key, change);
+      } finally {
+        causes = List.of();
+      }
+    } else if (key != null) {
+      checkOrDefer(key, change);
+    }
   }
 
   @Override
@@ -294,7 +338,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
         report.partitions().stream()
             .filter(id -> id == 0 || checks.defers(key, change.ofParent(), id))
             .toList();
-    KeyChange later = change.with(new KeyReport(report.keys(), waiting, report.trail()));
+    KeyChange later = change.with(new KeyReport(report.keys(), waiting, report.trail(), null));
     if (change.ofParent()) {
       KeyHolders holders = new KeyHolders(link, entries);
       List<List<@Nullable Object>> due = new ArrayList<>();
@@ -460,36 +504,12 @@ final class KeyEnforcer implements AfterWrites.Queue {
     return run(keys, Execution.Snapshot.NEWEST, queries -> queries.findChild(orphans, lock)) > 0;
   }
 
-  /** A child whose default is a key that has had its turn is left to its own, later check. */
-  private void act(Item key, KeyChange change, List<List<@Nullable Object>> rows, boolean deleted) {
-    KeyRules rules = key.foreignKey().rules();
-    if (rows.size() < 2
-        || (deleted ? rules.onDelete() : rules.onUpdate()) != Action.SET_DEFAULT
-        || !transaction.checks().defers(key)) {
-      actAtOnce(key, change, rows, deleted);
-    } else if (rows.size() <= MOST_DEFAULTS_IN_TURN) {
-      rows.forEach(row -> actAtOnce(key, change, List.of(row), deleted));
-    } else {
-      // Once any child has the default, the order of the later parents no longer matters.
-      List<List<@Nullable Object>> first = rows.subList(0, rows.size() / 2);
-      List<List<@Nullable Object>> rest = rows.subList(first.size(), rows.size());
-      if (anyChildren(change.with(first))) {
-        act(key, change, first, deleted);
-        actAtOnce(key, change, rest, deleted);
-      } else {
-        actAtOnce(key, change, first, deleted);
-        act(key, change, rest, deleted);
-      }
-    }
-  }
-
-  private void actAtOnce(
-      Item key, KeyChange change, List<List<@Nullable Object>> rows, boolean deleted) {
-    if (rows.isEmpty()) {
-      return;
-    }
+  /** The parents were all deleted, or all updated. */
+  private void act(Item key, KeyChange change) {
     Link link = Link.of(key, transaction.entries());
+    List<List<@Nullable Object>> rows = change.rows();
     int width = link.parent().columns().size();
+    boolean deleted = rows.getFirst().size() == width;
     KeyHolders holders = new KeyHolders(link, transaction.entries());
     Keys old =
         oldKeys(
@@ -569,7 +589,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
 
   /** Runs a statement, whatever the session's rights, and returns its count of rows. */
   private long run(Keys keys, Execution.Snapshot snapshot, Function<KeyQueries, Sql> statement) {
-    KeyList values = new KeyList(keys.types(), keys.values());
+    KeyList values = keys.list();
     KeyStatement source =
         new KeyStatement(
             planning,

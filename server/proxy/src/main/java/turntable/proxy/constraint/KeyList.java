@@ -24,9 +24,13 @@ record KeyList(List<SqlType> types, List<List<@Nullable Object>> keys) {
         .map(batch -> new KeyList(types, batch));
   }
 
+  /** Whether it is one batch, which can travel as arrays. */
+  boolean fitsArrays() {
+    return keys.size() <= KEYS_PER_QUERY && types.stream().noneMatch(SqlType::array);
+  }
+
   /** The condition that these columns hold one of the keys of this batch. */
   String matches(List<String> columns) {
-
     if (keys.size() == 1) {
       return each(columns, " = $", 1, "", " AND ");
     }
@@ -54,6 +58,10 @@ record KeyList(List<SqlType> types, List<List<@Nullable Object>> keys) {
     if (keys.size() == 1) {
       return new Sql(text, types, keys.getFirst());
     }
+    return withArrays(text);
+  }
+
+  Sql withArrays(String text) {
     List<@Nullable Object> arrays = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       int column = i;

@@ -1,110 +1,200 @@
 package turntable.proxy.constraint;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.EnumSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import turntable.metadata.Entries;
+import java.util.function.ToLongFunction;
 import turntable.metadata.Item;
-import turntable.metadata.PartitionTree;
+import turntable.proxy.constraint.KeyAction.Effect;
+import turntable.proxy.constraint.KeyLot.Turn;
 import turntable.proxy.transaction.KeyChange;
-import turntable.sql.schema.KeyRules.Action;
-import turntable.sql.schema.Trigger;
+import turntable.proxy.transaction.Pending;
+import turntable.proxy.transaction.TransactionState;
+import turntable.proxy.trigger.EventQueue;
+import turntable.sql.SqlException;
 
 /**
- * PostgreSQL goes through a parent's rows, and for each through its keys. Taking a key at a time
- * has the same outcome, unless two keys treat one table's rows in different ways, or fire triggers.
- * The parent's rows are then halved until they no longer do.
+ * Takes turns in PostgreSQL's order: row by row, and for each row key by key. Turns that cannot
+ * notice each other share one statement for each key, and what they leave in the queue is then put
+ * in the order of its causes. Others are halved until they can share, or stand alone.
  */
-record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyChange> act) {
-  /** For so many, looking for children first would cost more than it can save. */
-  private static final int FEW_ROWS = 16;
+record KeyOrder(TransactionState transaction, EventQueue events, Statements statements) {
+  /** For so many, looking at the children first would cost more than it can save. */
+  private static final int FEW_TURNS = 16;
 
-  /** The changes are those of one write, as a parent. */
-  void actOn(List<KeyChange> changes) {
-    actOn(changes, changes.stream().anyMatch(this::mayFire));
+  interface Statements {
+    /** Checks or acts. The reports of its writes name the old values at {@code causes}. */
+    void take(KeyChange change, List<Integer> causes);
+
+    boolean anyChildren(KeyChange change);
+
+    /** Whether a child that both lots reach may have its turn in {@code later} first. */
+    boolean mayOvertake(KeyLot earlier, KeyLot later);
   }
 
-  private void actOn(List<KeyChange> changes, boolean fires) {
-    if (!fires && (changes.size() < 2 || !meet(changes, _ -> true))) {
-      changes.forEach(act);
+  private record Kind(long keyId, boolean ofParent, boolean deleted, long namedId) {}
+
+  private record Caused(long turn, Pending work) {}
+
+  /** A change to a parent is one of {@link KeyTurns}. */
+  void takeAll(List<KeyChange> changes) {
+    if (changes.size() == 1) {
+      statements.take(changes.getFirst(), List.of());
       return;
     }
-    int rows = changes.stream().mapToInt(change -> change.rows().size()).max().orElseThrow();
-    if (rows > 1
-        && (fires
-            ? rows <= FEW_ROWS || changes.stream().anyMatch(hasChildren)
-            : meet(changes, hasChildren))) {
-      actOn(part(changes, 0, rows / 2), fires);
-      actOn(part(changes, rows / 2, rows), fires);
+    Map<Kind, KeyAction> actions = new HashMap<>();
+    List<Turn> turns = new ArrayList<>();
+    for (KeyChange change : changes) {
+      Item key = transaction.entries().byId(change.keyId());
+      if (key != null) {
+        boolean deleted =
+            change.ofParent()
+                && change.rows().getFirst().size() == key.foreignKey().parent().columnIds().size();
+        KeyAction action =
+            actions.computeIfAbsent(
+                new Kind(key.id(), change.ofParent(), deleted, change.namedId()),
+                _ ->
+                    KeyAction.of(
+                        key,
+                        change.ofParent(),
+                        deleted,
+                        transaction.entries(),
+                        transaction.checks()));
+        turns.add(new Turn(turns.size(), change, action));
+      }
+    }
+    take(turns);
+  }
+
+  private void take(List<Turn> turns) {
+    List<KeyLot> lots = lotsOf(turns);
+    boolean many = turns.size() > FEW_TURNS;
+    if (lots.size() == turns.size()) {
+      turns.forEach(turn -> statements.take(turn.change(), List.of()));
+    } else if (areIndependent(lots, many)) {
+      takeTogether(lots);
     } else {
-      changes.forEach(act);
+      takeInHalves(many && lots.stream().noneMatch(this::changesRows) ? idle(lots) : turns);
     }
   }
 
-  private boolean mayFire(KeyChange change) {
-    Item key = entries.byId(change.keyId());
-    return key != null
-        && Stream.of(true, false)
-            .anyMatch(deleted ->
-                mayFire(key, deleted, new HashSet<>())
-                    && change.rows().stream()
-                        .anyMatch(row ->
-                            deleted
-                                == (row.size() == key.foreignKey().parent().columnIds().size())));
+  private void takeInHalves(List<Turn> turns) {
+    take(turns.subList(0, turns.size() / 2));
+    take(turns.subList(turns.size() / 2, turns.size()));
   }
 
-  /** Whether the key's action, or one that follows from it, is an event of some trigger. */
-  private boolean mayFire(Item key, boolean deleted, Set<List<?>> seen) {
-    Action action =
-        deleted ? key.foreignKey().rules().onDelete() : key.foreignKey().rules().onUpdate();
-    if (action == Action.NO_ACTION
-        || action == Action.RESTRICT
-        || !seen.add(List.of(key.id(), deleted))) {
-      return false;
+  /** In the order of their first turns. */
+  private static List<KeyLot> lotsOf(List<Turn> turns) {
+    Map<KeyAction, KeyLot> byAction = new IdentityHashMap<>();
+    for (Turn turn : turns) {
+      byAction
+          .computeIfAbsent(turn.action(), action -> new KeyLot(action, new ArrayList<>()))
+          .turns()
+          .add(turn);
     }
-    boolean deletes = deleted && action == Action.CASCADE;
-    Trigger.Event event = deletes ? Trigger.Event.DELETE : Trigger.Event.UPDATE;
-    Item child = requireNonNull(entries.byId(key.foreignKey().child().tableId()));
-    return Stream.concat(Stream.of(child), new PartitionTree(entries, child).partitions().stream())
-            .flatMap(each -> each.triggers().stream())
-            .anyMatch(each -> each.mode().firesIn(false) && each.events().contains(event))
-        || entries.foreignKeysTo(child.id()).anyMatch(next -> mayFire(next, deletes, seen));
+    return byAction.values().stream().sorted(Comparator.comparingLong(KeyLot::first)).toList();
   }
 
-  private static List<KeyChange> part(List<KeyChange> changes, int from, int to) {
-    return changes.stream()
-        .map(change -> change.with(change.rows().stream().skip(from).limit(to - from).toList()))
-        .filter(change -> change.report().keys().length > 0)
+  private static List<Turn> turnsOf(List<KeyLot> lots) {
+    return lots.stream()
+        .flatMap(lot -> lot.turns().stream())
+        .sorted(Comparator.comparingLong(Turn::number))
         .toList();
   }
 
-  private boolean meet(List<KeyChange> changes, Predicate<KeyChange> counts) {
-    Map<Long, Set<Action>> byChild = new HashMap<>();
-    for (KeyChange change : changes) {
-      Item key = entries.byId(change.keyId());
-      if (key != null && counts.test(change)) {
-        int width = key.foreignKey().parent().columnIds().size();
-        Set<Action> actions =
-            byChild.computeIfAbsent(
-                key.foreignKey().child().tableId(), _ -> EnumSet.noneOf(Action.class));
-        for (List<@Nullable Object> row : change.rows()) {
-          Action action =
-              row.size() == width
-                  ? key.foreignKey().rules().onDelete()
-                  : key.foreignKey().rules().onUpdate();
-          actions.add(action == Action.RESTRICT ? Action.NO_ACTION : action);
+  private boolean changesRows(KeyLot lot) {
+    return lot.action().writes() && statements.anyChildren(lot.change());
+  }
+
+  /** Of an action that finds no rows, only the first and last turns show, to statement triggers. */
+  private static List<Turn> idle(List<KeyLot> lots) {
+    return turnsOf(
+        lots.stream()
+            .map(lot ->
+                lot.action().writes() && lot.turns().size() > 2
+                    ? new KeyLot(
+                        lot.action(), List.of(lot.turns().getFirst(), lot.turns().getLast()))
+                    : lot)
+            .toList());
+  }
+
+  private boolean areIndependent(List<KeyLot> lots, boolean mayLook) {
+    for (KeyLot lot : lots) {
+      if (!lot.action().inLots() || (lot.action().followed() && !lot.hasDistinctMarks())) {
+        return false;
+      }
+    }
+    for (int i = 0; i < lots.size(); i++) {
+      for (KeyLot later : lots.subList(i + 1, lots.size())) {
+        if (later.first() < lots.get(i).last() && mayNotice(lots.get(i), later, mayLook)) {
+          return false;
         }
       }
     }
-    return byChild.values().stream().anyMatch(actions -> actions.size() > 1);
+    return true;
+  }
+
+  /** Whether it may show that all of one lot's turns are taken before any of the other's. */
+  private boolean mayNotice(KeyLot earlier, KeyLot later, boolean mayLook) {
+    KeyAction one = earlier.action();
+    KeyAction other = later.action();
+    if (!(one.writes() || other.writes())
+        || one.effect() == Effect.DEFERS
+        || other.effect() == Effect.DEFERS) {
+      return false;
+    }
+    if (looksForParents(earlier, other, mayLook) || looksForParents(later, one, mayLook)) {
+      return true;
+    }
+    if (one.link().child().table().id() != other.link().child().table().id()) {
+      return false;
+    }
+    if (one.effect() == Effect.DELETES && other.effect() == Effect.DELETES && !one.followed()) {
+      return false; // The rows go either way, and nothing comes of it.
+    }
+    return one.effect() == Effect.FINDS_PARENTS
+        || other.effect() == Effect.FINDS_PARENTS
+        || one.mayClash()
+        || other.mayClash()
+        || !mayLook
+        || statements.mayOvertake(earlier, later);
+  }
+
+  /** Whether it does so in a table that the action writes. A child's parent may be a new one. */
+  private boolean looksForParents(KeyLot lot, KeyAction action, boolean mayLook) {
+    Effect effect = lot.action().effect();
+    return action.writes()
+        && action.link().child().table().id() == lot.action().link().parent().table().id()
+        && (effect == Effect.FINDS_PARENTS
+            || (effect == Effect.FINDS_CHILDREN
+                && (!mayLook || statements.anyChildren(lot.change()))));
+  }
+
+  private void takeTogether(List<KeyLot> lots) {
+    List<Caused> left = new ArrayList<>();
+    for (int i = 0; i < lots.size(); i++) {
+      KeyLot lot = lots.get(i);
+      List<Integer> places = lot.action().followed() ? lot.action().places() : List.of();
+      List<Pending> work;
+      try {
+        work = events.takeAddedBy(() -> statements.take(lot.change(), places));
+      } catch (SqlException error) {
+        if (error.state().code().matches("2[23]...")
+            && (lots.size() > 1 || lot.action().writes())) {
+          // An earlier turn may have another error.
+          takeInHalves(turnsOf(lots.subList(i, lots.size())));
+        }
+        throw error;
+      }
+      if (!work.isEmpty()) {
+        ToLongFunction<Pending> causes = lot.causes();
+        work.forEach(each -> left.add(new Caused(causes.applyAsLong(each), each)));
+      }
+    }
+    left.sort(Comparator.comparingLong(Caused::turn));
+    events.putBack(left.stream().map(Caused::work).toList());
   }
 }

@@ -65,6 +65,49 @@ record KeyQueries(Link link, KeyList keys) {
             + " LIMIT 1");
   }
 
+  /**
+   * A row if any child has one of these keys and one of {@code other}'s, which has a lower number.
+   * Each list of numbers has one for each key.
+   */
+  Sql findOvertaken(
+      List<@Nullable Object> numbers, KeyQueries other, List<@Nullable Object> otherNumbers) {
+    List<SqlType> types = new ArrayList<>();
+    List<@Nullable Object> values = new ArrayList<>();
+    String own = joinNumbered("a", numbers, types, values);
+    String others = other.joinNumbered("b", otherNumbers, types, values);
+    return new Sql(
+        "SELECT 1 FROM "
+            + link.child().sqlName()
+            + " c"
+            + own
+            + others
+            + " WHERE b.n < a.n LIMIT 1",
+        types,
+        values);
+  }
+
+  /** Joins the children to their keys' numbers, and adds the parameters for that. */
+  private String joinNumbered(
+      String alias,
+      List<@Nullable Object> numbers,
+      List<SqlType> types,
+      List<@Nullable Object> values) {
+    int first = types.size() + 1;
+    Sql arrays = keys.withArrays("");
+    types.addAll(arrays.types());
+    types.add(SqlType.INT8.asArray());
+    values.addAll(arrays.values());
+    values.add(numbers);
+    List<String> columns = link.child().quoted("c.");
+    return " JOIN pg_catalog.unnest(%s) %s (%s, n) ON %s AND %s"
+        .formatted(
+            KeyList.each(Collections.nCopies(columns.size() + 1, ""), "$", first, "", ", "),
+            alias,
+            KeyList.each(Collections.nCopies(columns.size(), ""), "k", 1, "", ", "),
+            KeyList.each(columns, " = " + alias + ".k", 1, "", " AND "),
+            KeyList.each(columns, " = ANY ($", first, ")", " AND "));
+  }
+
   Sql deleteChildren() {
     return keys.sql(
         "DELETE FROM " + link.child().sqlName() + " c WHERE " + matches(link.child(), "c."));

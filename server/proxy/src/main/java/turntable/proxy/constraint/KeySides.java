@@ -69,7 +69,8 @@ public final class KeySides {
                       mayBePartlyNull(key),
                       deferred,
                       partitions,
-                      transaction.hasWork() ? transaction.work().copyStamp(target.id()) : 0)));
+                      transaction.hasWork() ? transaction.work().copyStamp(target.id()) : 0,
+                      null)));
         }
       }
     }

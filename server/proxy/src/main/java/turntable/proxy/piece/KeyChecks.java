@@ -90,7 +90,7 @@ final class KeyChecks {
             .map(id -> watch.columns().get(ids.indexOf(id)))
             .toList();
     return new Piece.KeyCheck(
-        new KeyWatch(columns, false, false, false, null, 0),
+        new KeyWatch(columns, false, false, false, null, 0, null),
         parent.id(),
         constraint,
         watch.deferred(),

@@ -226,7 +226,7 @@ public record DeferredChecks(
                     copy.id(),
                     false,
                     copy.foreignKey().child().tableId(),
-                    new KeyReport(change.report().keys(), List.of(0L), null)));
+                    new KeyReport(change.report().keys(), List.of(0L), null, null)));
       }
     }
     return checks;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
@@ -118,7 +119,9 @@ public final class EventQueue {
   @SuppressWarnings("ReferenceEquality")
   public @Nullable KeyChange takeKeysOf(List<Change> rows) {
     KeyChange next = peekKeys();
-    return next != null && rowsOf.get(next) == rows ? (KeyChange) queue.remove() : null;
+    return next != null && !next.ofParent() && rowsOf.get(next) == rows
+        ? (KeyChange) queue.remove()
+        : null;
   }
 
   /** Puts each row's checks ahead of its own triggers, which are next, and {@code rest} behind. */
@@ -165,8 +168,38 @@ public final class EventQueue {
     events.forEach(event -> add(event, false));
   }
 
+  /** Takes the next change to a foreign key, if it is wanted and no trigger has a say in it. */
+  public @Nullable KeyChange takeKeysIf(Predicate<KeyChange> wanted) {
+    KeyChange next = peekKeys();
+    return next != null && !isAmongTriggers(next) && wanted.test(next)
+        ? (KeyChange) queue.remove()
+        : null;
+  }
+
+  /** Whether these checks belong between the triggers of several rows. */
+  public boolean isAmongTriggers(KeyChange keys) {
+    return !keys.ofParent() && rowsOf.getOrDefault(keys, List.of()).size() > 1;
+  }
+
+  /** Runs writes without statement triggers, and takes what they leave, to be {@link #putBack}. */
+  public List<Pending> takeAddedBy(Runnable writes) {
+    placeKeys();
+    int before = queue.size();
+    writes.run();
+    placeKeys();
+    List<Pending> added = new ArrayList<>();
+    while (queue.size() > before) {
+      added.add(queue.removeLast());
+    }
+    return added.reversed();
+  }
+
+  public void putBack(List<Pending> work) {
+    queue.addAll(work);
+  }
+
   /** The next change to a foreign key, if no trigger comes before it. */
-  public @Nullable KeyChange peekKeys() {
+  private @Nullable KeyChange peekKeys() {
     return queue.peek() instanceof KeyChange change ? change : null;
   }
 

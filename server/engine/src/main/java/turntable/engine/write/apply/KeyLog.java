@@ -37,11 +37,14 @@ public final class KeyLog implements AutoCloseable {
 
   private final List<Watched> watches;
   private final @Nullable RowMemory memory;
+  private final boolean numbered;
+  private int rows;
   private long bytes;
   private int followed;
 
   public KeyLog(List<KeyWatch> watches) {
     this.watches = watches.isEmpty() ? List.of() : watches.stream().map(Watched::new).toList();
+    this.numbered = watches.stream().anyMatch(each -> each.referenced() || each.causes() != null);
     this.memory = watches.isEmpty() ? null : new RowMemory();
   }
 
@@ -58,6 +61,7 @@ public final class KeyLog implements AutoCloseable {
         each.noteChild(run, before, after);
       }
     }
+    rows++;
   }
 
   /** Leaves what is noted from now on out of the reports, until the next call. */
@@ -77,6 +81,7 @@ public final class KeyLog implements AutoCloseable {
     private @Nullable ToLongFunction<@Nullable Object[]> router;
     private final Set<Encoded> keys = new LinkedHashSet<>();
     private final Set<Long> partitions = new LinkedHashSet<>();
+    private final LongArrayList turns = new LongArrayList();
     private @Nullable LongArrayList trail;
     private @Nullable Extent reported;
 
@@ -93,7 +98,7 @@ public final class KeyLog implements AutoCloseable {
           && !old.contains(null)
           && !Arrays.equals(Values.encode(old), Values.encode(now))) {
         now.addAll(0, old);
-        add(Values.encode(now));
+        add(Values.encode(now), before);
         partitions.add(partitionOf(run, before));
       }
     }
@@ -119,7 +124,7 @@ public final class KeyLog implements AutoCloseable {
               || (watch.partlyNull() && now.contains(null))
               || !Arrays.equals(Values.encode(key(before)), key)
               || own.getAsBoolean())) {
-        add(key);
+        add(key, before);
         follow(after, KeyReport.mark(key));
         partitions.add(partition);
       } else if (arrives) {
@@ -142,15 +147,24 @@ public final class KeyLog implements AutoCloseable {
     }
 
     private List<@Nullable Object> key(@Nullable Row row) {
+      return valuesAt(watch.columns(), row);
+    }
+
+    private static List<@Nullable Object> valuesAt(List<Integer> columns, @Nullable Row row) {
       List<@Nullable Object> key = new ArrayList<>();
       if (row != null) {
-        watch.columns().forEach(column -> key.add(row.values()[column]));
+        columns.forEach(column -> key.add(row.values()[column]));
       }
       return key;
     }
 
-    private void add(byte[] key) {
+    private void add(byte[] key, @Nullable Row before) {
       if (keys.add(new Encoded(key))) {
+        if (numbered) {
+          List<Integer> causes = watch.causes();
+          long cause = causes == null ? 0 : KeyReport.mark(Values.encode(valuesAt(causes, before)));
+          turns.add(KeyReport.turn(rows, cause));
+        }
         bytes += key.length;
         if (bytes > KeyWatch.MAX_BYTES) {
           throw KeyWatch.tooMany();
@@ -183,7 +197,8 @@ public final class KeyLog implements AutoCloseable {
       return new KeyReport(
           all.toByteArray(),
           partitions.stream().limit(upTo.partitions()).toList(),
-          trail == null ? null : Arrays.copyOf(trail.elements(), upTo.trail()));
+          trail == null ? null : Arrays.copyOf(trail.elements(), upTo.trail()),
+          numbered ? Arrays.copyOf(turns.elements(), upTo.keys()) : null);
     }
   }
 

@@ -168,7 +168,7 @@ record StagedWrite(Stage stage, List<@Nullable Object> variables) {
       requireUntouched(finder.apply(keyOf(0, layout)));
     }
     return Values.decode((byte[]) requireNonNull(ofRow(Stage.KEYS))).stream()
-        .map(keys -> new KeyReport((byte[]) requireNonNull(keys), List.of(), null))
+        .map(keys -> new KeyReport((byte[]) requireNonNull(keys), List.of(), null, null))
         .toList();
   }
 

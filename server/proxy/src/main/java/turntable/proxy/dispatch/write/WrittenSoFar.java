@@ -41,9 +41,10 @@ final class WrittenSoFar {
       return next.keyReports();
     }
     List<KeyReport> joined = new ArrayList<>();
+    int rows = keyReports.stream().mapToInt(KeyReport::rows).max().orElseThrow();
     long total = 0;
     for (int watch = 0; watch < keyReports.size(); watch++) {
-      joined.add(keyReports.get(watch).followedBy(next.keyReports().get(watch)));
+      joined.add(keyReports.get(watch).followedBy(next.keyReports().get(watch), rows));
       total += joined.getLast().keys().length;
     }
     if (total > KeyWatch.MAX_BYTES) {
