@@ -7,6 +7,18 @@ import java.util.List;
  * changes}.
  */
 public record Commit(CommitId id, List<Part> parts, List<EntryChange> changes) {
+  /** Whether it goes on while the members' disks are nearly full. A schema change may move rows. */
+  public boolean mayUseReserve() {
+    return parts.stream().allMatch(Part::cannotFillDisks)
+        || (changes.stream().anyMatch(Commit::definesTable)
+            && parts.stream().mapToLong(Part::rowDelta).sum() <= 0);
+  }
+
+  private static boolean definesTable(EntryChange change) {
+    return (change instanceof EntryChange.Create create && create.entry().kind() == Entry.Kind.TABLE)
+        || (change instanceof EntryChange.Replace replace && replace.entry().kind() == Entry.Kind.TABLE);
+  }
+
   /** The size of the entries that it puts. */
   public long entryBytes() {
     long bytes = 0;

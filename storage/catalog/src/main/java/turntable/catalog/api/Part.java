@@ -40,9 +40,9 @@ public record Part(
     return operation.equals("truncate") && change.length <= EMPTYING_BYTES;
   }
 
-  /** Whether it only deletes or locks rows. */
-  public boolean storesNoRow() {
-    return onlyEmpties() || operation.equals("delete") || operation.equals("lock");
+  /** Whether it only deletes or locks rows, or else leaves fewer. */
+  boolean cannotFillDisks() {
+    return rowDelta < 0 || onlyEmpties() || operation.equals("delete") || operation.equals("lock");
   }
 
   public Part withChange(byte[] other) {

@@ -102,7 +102,7 @@ public sealed interface Command {
   /** What is logged while the members' disks are nearly full. */
   default Command onFullDisks() {
     Commit commit = carriedCommit();
-    if (commit == null || commit.parts().stream().allMatch(Part::storesNoRow)) {
+    if (commit == null || commit.mayUseReserve()) {
       return this;
     }
     Map<Long, Long> chains = new TreeMap<>();

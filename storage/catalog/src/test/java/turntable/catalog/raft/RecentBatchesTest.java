@@ -1,5 +1,6 @@
 package turntable.catalog.raft;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,15 @@ class RecentBatchesTest {
 
   private Reply.Batches between(long after, long through) {
     return (Reply.Batches) recent.between(after, through, 0);
+  }
+
+  @Test
+  @ExpectedToFail("backup-gap")
+  void aBackupThatWasAwayForLongStillGetsEveryCommand() {
+    for (long after = 0; after < 50; after += 10) {
+      recent.add(new AppliedBatch(after, 10, 0, new byte[1_000], new int[0]));
+    }
+    assertThat(between(0, 50).forgotten()).isFalse();
   }
 
   @Test
