@@ -83,11 +83,11 @@ public final class BackupWriter {
     }
   }
 
-  /** A table that was emptied names its old files until it is flushed, lost ones too. */
   private void flushUntidy(List<TableLog> tables) {
-    try (TailFlusher flusher = new TailFlusher(catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES)) {
-      flusher.flush(tables.stream().filter(Upkeep::isUntidy).map(log -> log.head().id()).toList());
-    }
+    TailFlusher.tidy(
+        catalog,
+        store,
+        tables.stream().filter(Upkeep::isUntidy).map(log -> log.head().id()).toList());
   }
 
   private BackupInfo attempt(ClusterDescription cluster, CatalogImage image, Instant takenAt)

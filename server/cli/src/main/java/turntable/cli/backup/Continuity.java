@@ -22,6 +22,7 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.S3Service;
+import turntable.control.backup.Ages;
 import turntable.control.backup.Archive;
 import turntable.control.backup.Claim;
 import turntable.control.backup.Timeline;
@@ -68,17 +69,18 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
     }
     Duration given = retention == null ? null : parseRetention(retention);
     Optional<Entry> old = cluster.withCatalog((_, catalog) -> replaceable(catalog, place));
-    Duration kept =
-        given != null
-            ? given
-            : old.map(each -> ContinuousBackup.TYPE.read(each).retention())
-                .orElse(DEFAULT_RETENTION);
     places.prepare(place, System.getenv());
     Reach reach =
         cluster.withCatalog((transport, catalog) -> {
+          Duration kept;
           try (Archive archive = new Archive(places.open(place))) {
             new Timeline(archive).requireOwn(catalog);
             archive.mark();
+            kept =
+                Optional.ofNullable(given)
+                    .or(() -> old.map(each -> ContinuousBackup.TYPE.read(each).retention()))
+                    .or(() -> Ages.retentionOf(archive))
+                    .orElse(DEFAULT_RETENTION);
             if (old.isEmpty()) {
               // The controller claims it too, but then a refusal would leave an order behind.
               var _ = Claim.stake(archive, catalog);

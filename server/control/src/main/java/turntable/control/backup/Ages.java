@@ -3,6 +3,7 @@ package turntable.control.backup;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import turntable.control.backup.Archive.BaseName;
 import turntable.net.codec.Codec;
@@ -11,24 +12,32 @@ import turntable.net.codec.Codec;
  * How long each base has been kept at least, by the steady clocks of the runs that saw it. So a
  * wall clock that is ahead expires nothing. Time in which no run worked does not count.
  */
-final class Ages {
+public final class Ages {
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
-  record Stored(Map<String, Long> millisByBase) {}
+  record Stored(Map<String, Long> millisByBase, long retentionMinutes) {}
 
   private final Archive archive;
+  private final Duration retention;
   private final LongSupplier nanoTime;
   private long countedAtNanos;
 
-  Ages(Archive archive, LongSupplier nanoTime) {
+  Ages(Archive archive, Duration retention, LongSupplier nanoTime) {
+    this.retention = retention;
     this.archive = archive;
     this.nanoTime = nanoTime;
     countedAtNanos = nanoTime.getAsLong();
     var _ = count();
   }
 
+  /** That of the last run, so that a stop and a start do not shorten it. */
+  public static Optional<Duration> retentionOf(Archive archive) {
+    return Archive.ifSound(() -> archive.read(Archive.AGES, CODEC))
+        .map(stored -> Duration.ofMinutes(stored.retentionMinutes()));
+  }
+
   /** The time from which the backup must be kept. No base that is too young lies before it. */
-  long firstKeptMillis(long nowMillis, Duration retention) {
+  long firstKeptMillis(long nowMillis) {
     return count().entrySet().stream()
         .filter(base -> base.getValue() < retention.toMillis())
         .mapToLong(base -> base.getKey().millis() - 1)
@@ -50,7 +59,7 @@ final class Ages {
       ages.put(base, age);
       stored.put(name, age);
     }
-    archive.write(Archive.AGES, CODEC, new Stored(stored));
+    archive.write(Archive.AGES, CODEC, new Stored(stored, retention.toMinutes()));
     return ages;
   }
 }

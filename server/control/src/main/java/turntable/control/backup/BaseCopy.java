@@ -8,12 +8,15 @@ import turntable.blob.BlobStore;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogImage;
 import turntable.catalog.api.Sighting;
+import turntable.catalog.api.TableLog;
 import turntable.catalog.state.StateChunk;
 import turntable.control.backup.Archive.BaseName;
 import turntable.control.shapes.ShapeArchive;
 import turntable.net.Deadline;
 import turntable.net.codec.Codec;
 import turntable.table.TableFiles.Roots;
+import turntable.table.upkeep.TailFlusher;
+import turntable.table.upkeep.Upkeep;
 
 /** The catalog at one position. It is held packed, as a controller has no room for the state. */
 final class BaseCopy {
@@ -26,6 +29,7 @@ final class BaseCopy {
 
   private final List<byte[]> chunks = new ArrayList<>();
   private final List<Roots> roots = new ArrayList<>();
+  private final List<Long> untidy = new ArrayList<>();
   private final Sighting seen;
   private long position;
   private long horizon;
@@ -42,13 +46,19 @@ final class BaseCopy {
     if (chunk instanceof StateChunk.Header header) {
       chunks.clear();
       roots.clear();
+      untidy.clear();
       position = header.position();
       horizon = header.horizon();
     } else if (chunk instanceof StateChunk.PastBounds bounds) {
       newestMillis = bounds.newestMillis();
     }
     chunks.add(Archive.pack(CHUNK, chunk));
-    CatalogImage.tablesIn(chunk, position).forEach(table -> roots.add(Roots.of(table)));
+    for (TableLog table : CatalogImage.tablesIn(chunk, position)) {
+      roots.add(Roots.of(table));
+      if (Upkeep.isUntidy(table)) {
+        untidy.add(table.head().id());
+      }
+    }
   }
 
   long position() {
@@ -69,7 +79,13 @@ final class BaseCopy {
     // The controller replaces these without waiting for clean-up, so they go first.
     List<String> controllersFiles = ShapeArchive.saved(store);
     controllersFiles.forEach(copier::copy);
-    List<String> files = copier.copyAll(roots);
+    List<String> files;
+    try {
+      files = copier.copyAll(roots);
+    } catch (FileCopier.Gone e) {
+      TailFlusher.tidy(cluster.catalog(), store, untidy);
+      throw e;
+    }
     BaseName name = new BaseName(run, position, millis());
     List<List<byte[]>> parts =
         chunks.stream().gather(Gatherers.windowFixed(CHUNKS_PER_PART)).toList();

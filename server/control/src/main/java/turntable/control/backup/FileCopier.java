@@ -106,6 +106,18 @@ final class FileCopier {
     }
   }
 
+  /** Whether the file needs no more copying. It gives way to files that something waits for. */
+  boolean copyEarly(String name) {
+    if (room.availablePermits() < BYTES_AT_ONCE) {
+      return false;
+    }
+    if (!archive.folder().has(Archive.OBJECTS + name)) {
+      Archive.ifSound(() -> source.getWhole(name))
+          .ifPresent(contents -> archive.put(Archive.OBJECTS + name, contents));
+    }
+    return true;
+  }
+
   void copy(String name) {
     archive.put(Archive.OBJECTS + name, source.getWhole(name));
   }

@@ -21,7 +21,7 @@ import turntable.table.TableHistory;
 
 /**
  * One run of a backup. Files go first, then the log that names them, then the head, so the head is
- * never ahead of what can be restored. One thread ships, and another may add bases.
+ * never ahead of what can be restored. One thread ships, and others may add bases and files.
  */
 public final class Shipper {
   /** What is backed up. */
@@ -78,14 +78,26 @@ public final class Shipper {
     if (last != null && kept && mayContinue && hasBase(timeline) && isFollowedInLog(last)) {
       head = first(earlier, true, recoveries, last.position(), last.millis(), last.seen());
     } else {
-      BaseCopy base = new BaseCopy(cluster.catalog());
-      base.store(archive, run, copier, cluster);
+      BaseCopy base = storeFirstBase();
       head = first(earlier, false, recoveries, base.position(), base.millis(), base.seen());
       claim.confirm();
     }
     archive.requireMarked();
     archive.write(Archive.HEADS + run, Archive.HEAD, head);
     lastCommandMillis = head.millis();
+  }
+
+  /** The first try flushes the tables that may name a lost file in vain. */
+  private BaseCopy storeFirstBase() {
+    try {
+      return add(new BaseCopy(cluster.catalog()));
+    } catch (FileCopier.Gone _) {
+      return add(new BaseCopy(cluster.catalog()));
+    }
+  }
+
+  EarlyCopier earlyCopier() {
+    return new EarlyCopier(cluster.store(), copier, head.startPosition());
   }
 
   private static Head first(
@@ -221,7 +233,8 @@ public final class Shipper {
   }
 
   /** Shortens later restores. The log must have been shipped as far as the copy. */
-  void add(BaseCopy base) {
+  BaseCopy add(BaseCopy base) {
     base.store(archive, run, copier, cluster);
+    return base;
   }
 }

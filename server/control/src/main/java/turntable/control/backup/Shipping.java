@@ -85,8 +85,9 @@ final class Shipping implements AutoCloseable {
           Shipper next = new Shipper(cluster, archive, whole, this::noteStored);
           whole = true;
           shipper = next;
+          Ages ages = new Ages(archive, retention, System::nanoTime);
           survey(archive);
-          keepCurrent(next, archive);
+          keepCurrent(next, archive, ages);
         } catch (Shipper.Ended e) {
           whole = e.reason != Shipper.Ended.Reason.GAP;
           if (e.reason == Shipper.Ended.Reason.LOSS) {
@@ -105,8 +106,12 @@ final class Shipping implements AutoCloseable {
     });
   }
 
-  private void keepCurrent(Shipper run, Archive archive) throws InterruptedException {
-    Ages ages = new Ages(archive, System::nanoTime);
+  private void keepCurrent(Shipper run, Archive archive, Ages ages) throws InterruptedException {
+    Thread early =
+        Thread.ofPlatform()
+            .daemon()
+            .name("backup files")
+            .start(() -> untilClosed(() -> copyEarly(run)));
     Thread bases =
         Thread.ofPlatform()
             .daemon()
@@ -130,6 +135,21 @@ final class Shipping implements AutoCloseable {
       }
     } finally {
       bases.interrupt();
+      early.interrupt();
+    }
+  }
+
+  private void copyEarly(Shipper run) throws InterruptedException {
+    EarlyCopier copier = run.earlyCopier();
+    while (isPresent(run)) {
+      copier.awaitNextRound();
+      try {
+        if (problem == null) {
+          copier.round();
+        }
+      } catch (BlobException | RpcException e) {
+        LOG.debug("The log will wait for these files: {}", e.getMessage());
+      }
     }
   }
 
@@ -153,9 +173,9 @@ final class Shipping implements AutoCloseable {
           }
           Thread.sleep(LOOK_EVERY);
         }
-        run.add(base);
+        var _ = run.add(base);
         run.requireNewest();
-        new Expiry(archive).keepFrom(ages.firstKeptMillis(run.head().millis(), retention));
+        new Expiry(archive).keepFrom(ages.firstKeptMillis(run.head().millis()));
         survey(archive);
         baseProblem = null;
         due = Deadline.after(every);

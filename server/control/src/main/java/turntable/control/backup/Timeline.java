@@ -103,7 +103,10 @@ public final class Timeline {
     // An earlier release could let two clusters in, and then the newest run's went on.
     Origin owner = newestHead().orElseThrow().seen().origin();
     return runs.keySet().stream()
-        .filter(run -> headOf(run) instanceof Head head && !head.seen().origin().contradicts(owner))
+        .filter(run ->
+            runs.getOrDefault(run, Optional.empty())
+                .filter(head -> !head.seen().origin().contradicts(owner))
+                .isPresent())
         .max(
             Comparator.comparing(
                     (String run) -> runs.getOrDefault(run, Optional.empty()).orElseThrow(),
@@ -177,23 +180,24 @@ public final class Timeline {
   /** Where the log after a base ends, if it does not lead to the next base. */
   @Nullable Head headBeforeGap(BaseName base, BaseName next) {
     Span end = from(base).getLast();
-    return end.head() instanceof Head head
-            && indexOf(next) > spans.indexOf(end)
-            && breaksOff(head, next)
+    Head head = end.head();
+    return head != null && indexOf(next) > spans.indexOf(end) && breaksOff(head, next)
         ? head
         : null;
   }
 
   private boolean breaksOff(Head end, BaseName next) {
+    Head later = headOf(next.run());
     return end.position() < next.position()
-        || (headOf(next.run()) instanceof Head later && later.recoveries() > end.recoveries());
+        || (later != null && later.recoveries() > end.recoveries());
   }
 
   /**
    * False if the clock was set back in the gap after it, since its time would then hide the gap.
    */
   boolean vouchesForItsTime(Span end) {
-    return end.head() instanceof Head head
+    Head head = end.head();
+    return head != null
         && bases.stream()
             .filter(base -> base.run().compareTo(end.run()) > 0)
             .findFirst()

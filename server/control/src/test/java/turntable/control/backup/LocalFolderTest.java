@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,13 +40,19 @@ class LocalFolderTest {
                     },
                     Thread::startVirtualThread))
             .toList();
-    assertThat(begun.await(30, TimeUnit.SECONDS)).isTrue();
-    for (Deadline patience = Deadline.after(Duration.ofSeconds(30)); folder.silence().isZero(); ) {
-      assertThat(patience.passed()).isFalse();
-    }
-
-    for (String pipe : pipes) {
-      Files.write(root.resolve(pipe), new byte[0]);
+    try {
+      assertThat(begun.await(30, TimeUnit.SECONDS)).isTrue();
+      for (Deadline patience = Deadline.after(Duration.ofSeconds(30));
+          folder.silence().isZero(); ) {
+        assertThat(patience.passed()).isFalse();
+      }
+    } finally {
+      // Side by side, since each waits for its reader.
+      for (String pipe : pipes) {
+        Thread.ofPlatform()
+            .daemon()
+            .start(new FutureTask<>(() -> Files.write(root.resolve(pipe), new byte[0])));
+      }
     }
     reads.forEach(read -> assertThat(read.join()).isEmpty());
     assertThat(folder.silence()).isZero();

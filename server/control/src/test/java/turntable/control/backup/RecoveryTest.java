@@ -238,9 +238,9 @@ class RecoveryTest {
     handOverAndGap();
     for (int day = 1; day <= 7; day++) {
       assertThat(positionAt(3_500L)).as("day %d", day).isEqualTo(3);
-      Ages ofNewRun = new Ages(archive, nanos::get);
+      Ages ofNewRun = new Ages(archive, retention, nanos::get);
       nanos.addAndGet(Duration.ofDays(1).toNanos());
-      new Expiry(archive).keepFrom(ofNewRun.firstKeptMillis(monthAhead, retention));
+      new Expiry(archive).keepFrom(ofNewRun.firstKeptMillis(monthAhead));
     }
     assertThatThrownBy(() -> positionAt(3_500L)).hasMessageContaining("begins at");
     assertThat(positionAt(null)).isEqualTo(24);

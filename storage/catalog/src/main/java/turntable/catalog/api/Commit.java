@@ -15,8 +15,10 @@ public record Commit(CommitId id, List<Part> parts, List<EntryChange> changes) {
   }
 
   private static boolean definesTable(EntryChange change) {
-    return (change instanceof EntryChange.Create create && create.entry().kind() == Entry.Kind.TABLE)
-        || (change instanceof EntryChange.Replace replace && replace.entry().kind() == Entry.Kind.TABLE);
+    return (change instanceof EntryChange.Create create
+            && create.entry().kind() == Entry.Kind.TABLE)
+        || (change instanceof EntryChange.Replace replace
+            && replace.entry().kind() == Entry.Kind.TABLE);
   }
 
   /** The size of the entries that it puts. */

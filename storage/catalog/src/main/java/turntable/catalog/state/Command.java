@@ -12,7 +12,6 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Horizons;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
-import turntable.catalog.api.Part;
 import turntable.catalog.api.Room;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;

@@ -1,9 +1,9 @@
 package turntable.catalog.raft;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.AppliedBatch;
 import turntable.catalog.protocol.Reply;
 

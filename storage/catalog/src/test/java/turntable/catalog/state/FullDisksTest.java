@@ -15,7 +15,20 @@ import turntable.catalog.api.Part;
 class FullDisksTest {
   private static Part part(long table, String operation, long rowDelta) {
     return new Part(
-        table, Engine.A, 1, 1, 1, 0, 0, 0, null, Long.MAX_VALUE, rowDelta, operation, 0, new byte[99]);
+        table,
+        Engine.A,
+        1,
+        1,
+        1,
+        0,
+        0,
+        0,
+        null,
+        Long.MAX_VALUE,
+        rowDelta,
+        operation,
+        0,
+        new byte[99]);
   }
 
   @ParameterizedTest
@@ -40,6 +53,7 @@ class FullDisksTest {
                 new CommitId(0, 1),
                 List.of(part(1, first, firstRows), part(2, second, secondRows)),
                 List.of(change)));
-    assertThat(write.onFullDisks()).isInstanceOf(goesOn ? Command.Write.class : Command.RefuseRows.class);
+    assertThat(write.onFullDisks())
+        .isInstanceOf(goesOn ? Command.Write.class : Command.RefuseRows.class);
   }
 }

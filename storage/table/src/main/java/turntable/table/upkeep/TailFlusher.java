@@ -212,6 +212,13 @@ public final class TailFlusher implements AutoCloseable {
     }
   }
 
+  /** A table that was emptied names its old files until it is flushed, lost ones too. */
+  public static void tidy(Catalog catalog, BlobStore store, List<Long> tableIds) {
+    try (TailFlusher flusher = new TailFlusher(catalog, store, DEFAULT_TOTAL_BYTES)) {
+      flusher.flush(tableIds);
+    }
+  }
+
   @Override
   public void close() {
     compactions.close();

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.blob.BlobStore;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.Member;
 import turntable.cli.backup.Continuity;
 import turntable.cli.backup.PointInTime;
@@ -34,9 +35,11 @@ import turntable.cli.cluster.S3Service;
 import turntable.control.backup.Archive;
 import turntable.control.backup.BackupKeeper;
 import turntable.control.backup.Expiry;
+import turntable.control.backup.Folder;
 import turntable.control.backup.LocalFolder;
 import turntable.control.backup.Recovery;
 import turntable.control.backup.Shipper;
+import turntable.controlapi.ContinuousBackup;
 import turntable.controlapi.ContinuousBackup.Progress;
 import turntable.controlapi.ControlProtocol;
 import turntable.net.Deadline;
@@ -319,6 +322,61 @@ class ContinuousBackupTest {
       assertThat(new Recovery(archive()).at(null).catalog().tables()).hasSize(1);
       continuity(first).stop();
       started.exceptionally(_ -> null).join();
+    }
+  }
+
+  @Test
+  void theFilesOfALongLoadAreCopiedBeforeItsCommit() throws Exception {
+    try (EmbeddedCluster old = new EmbeddedCluster(root.resolve("old"));
+        Connection loader = old.connect();
+        Statement load = loader.createStatement()) {
+      start(old);
+      loader.setAutoCommit(false);
+      load.execute(bulk("loaded"));
+      Folder folder = new LocalFolder(destination());
+      Deadline patience = Deadline.after(Duration.ofSeconds(40));
+      while (folder.list("objects/tables/").noneMatch(name -> name.endsWith(".parquet"))) {
+        assertThat(patience.passed()).as("nothing is copied before the commit").isFalse();
+        Thread.sleep(100);
+      }
+      loader.commit();
+      continuity(old).stop();
+      try (EmbeddedCluster restored = restore(old, null)) {
+        assertThat(value(restored, "SELECT count(DISTINCT md5) FROM loaded")).isEqualTo("30000");
+      }
+    }
+  }
+
+  @Test
+  void aLostFileOfAnEmptiedTableStopsNoFirstCopy() throws Exception {
+    try (EmbeddedCluster old = new EmbeddedCluster(root.resolve("old"))) {
+      run(old, bulk("reloaded"));
+      new LocalCluster(old.directory())
+          .withCatalog((transport, catalog) -> {
+            try (BlobStore store = old.directory().openStore(transport, catalog)) {
+              List<String> files = store.list("tables/", 1_000);
+              files.stream().filter(name -> name.endsWith(".parquet")).forEach(store::delete);
+              return files;
+            }
+          });
+      run(old, "TRUNCATE reloaded", "INSERT INTO reloaded VALUES (1, 'again')");
+      start(old);
+      assertThat(new Recovery(archive()).at(null).catalog().tables()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aBackupThatIsStartedAgainKeepsItsRetention() throws Exception {
+    try (EmbeddedCluster old = new EmbeddedCluster(root.resolve("old"))) {
+      continuity(old).start(destination().toString(), new S3Service(), "30d");
+      continuity(old).stop();
+      start(old);
+      Entry order =
+          new LocalCluster(old.directory())
+              .withCatalog((_, catalog) ->
+                  ContinuousBackup.stored(catalog, Deadline.after(Duration.ofSeconds(30)))
+                      .orElseThrow());
+      assertThat(ContinuousBackup.TYPE.read(order).retention()).hasDays(30);
     }
   }
 

@@ -8,7 +8,6 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -41,7 +40,8 @@ class ReadsWithoutCommitsTest {
       Map<String, String> variables = new HashMap<>(cluster.environment());
       variables.put("PGDATABASE", "reports");
       try (Connection reports = Endpoint.fromEnvironment(variables).connect()) {
-        assertThat(TextRows.of(reports, "SELECT current_database()").getFirst()).containsExactly("reports");
+        assertThat(TextRows.of(reports, "SELECT current_database()").getFirst())
+            .containsExactly("reports");
       }
     }
   }
