@@ -3,6 +3,7 @@ const assert = require("node:assert");
 require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await signIn();
   await see("halted", "#migrations");
+  await see(/Migration \d+ has halted: .*drift was found/, "#halt");
   await see("1 table went back to engine A", "#migrations");
   const [, report] = (await page.locator("#migrations").innerText()).match(/drift was found: see report (\d+)/);
   await see("open", "#drift");
@@ -17,5 +18,6 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await page.goto(site);
   await press("Resume");
   await see("done", "#migrations");
+  assert.equal(await page.locator("#halt").count(), 0);
   await see("FROM payments ORDER BY fee", "#needs");
 });

@@ -26,6 +26,12 @@ require("./browser")(async ({ page, see, inView, picture, signIn }) => {
   await see(/^0 of [1-9]\d* on engine B/);
   await whileFrozen("controller", () => inView("The controller does not answer."));
   await page.locator("#stale").waitFor({ state: "hidden" });
+  await whileFrozen("blob", async () => {
+    // Whether a query needs the blob nodes depends on what is cached, so the page is held here.
+    await page.route((url) => url.pathname === "/", () => {});
+    await see("No blob node is up.");
+    await see("The cluster has not answered in time.", "#stale").finally(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  });
   await whileFrozen("catalog", () => see("The catalog does not answer"));
   signal("SIGKILL", "engine-a");
   await see("No engine-a node is up. Writes");

@@ -19,7 +19,7 @@ require("./browser")(async ({ page, site, see, inView, press, signIn }) => {
   // The button of a row that was still running when the page was drawn.
   const token = await page.locator("[name=token]").first().inputValue();
   assert.equal((await page.request.post(`${site}/pause`, { form: { token, migration: "2" } })).status(), 200);
-  await see("Nothing was changed: migration 2 is done.", "#migrations");
+  await see(/Nothing was changed at [\d:]{8} UTC\. The reason then: migration 2 is done\./, "#migrations");
 
   await page.setViewportSize({ width: 375, height: 700 });
   const boxes = await page.locator("#migrations tr:has(button) td").evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().toJSON()));

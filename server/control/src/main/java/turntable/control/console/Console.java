@@ -14,6 +14,8 @@ import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -90,6 +92,9 @@ public final class Console implements AutoCloseable {
   /** What each user's last action did, where the page would not show it otherwise. */
   private final Cache<SignIn, Overview.Outcome> outcomes =
       Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  /** As the front page last found. The nodes are also shown without it. */
+  private volatile boolean canDoWithoutA;
 
   private final Login login;
   private final Supplier<NodeHealth> health;
@@ -231,8 +236,8 @@ public final class Console implements AutoCloseable {
             "Sign in with your database user",
             true,
             Html.of(
-                "%s<form method=\"post\" action=\"/sign-in\"><input type=\"hidden\" name=\"next\" value=\"%s\"><label>User <input name=\"user\" required autofocus></label><label>Password <input name=\"password\" type=\"password\" required></label><button>Sign in</button></form>",
-                problem, pageWanted(request))));
+                "%s<form method=\"post\" action=\"/sign-in\"><input type=\"hidden\" name=\"next\" value=\"%s\"><label>User <input name=\"user\" value=\"%s\" required autofocus></label><label>Password <input name=\"password\" type=\"password\" required></label><button>Sign in</button></form>",
+                problem, pageWanted(request), request.post() ? request.field("user") : "")));
   }
 
   private Response answer(WebRequest request, SignIn user) {
@@ -252,7 +257,8 @@ public final class Console implements AutoCloseable {
       }
       signIns.noteProved(user);
       if (front) {
-        Overview.Parts parts = new Overview(views, user, outcomes.getIfPresent(user)).read();
+        Overview.Page parts = new Overview(views, user, outcomes.getIfPresent(user)).read();
+        canDoWithoutA = parts.canDoWithoutA();
         return frontPage(nodes, parts.alarms(), parts.sections());
       }
       return onlyNodes
@@ -274,10 +280,14 @@ public final class Console implements AutoCloseable {
     }
   }
 
-  private static Response frontPage(NodeHealth nodes, Html alarms, Html sections) {
+  private Response frontPage(NodeHealth nodes, Html alarms, Html sections) {
     return new Response(
         200,
-        Html.of("<div id=\"alarms\">%s</div>%s", nodes.alarms(), alarms),
+        Html.of(
+            "<div id=\"alarms\">%s%s</div>%s",
+            nodes.alarms(canDoWithoutA),
+            nodes.lacksStorage() ? Html.of("<p id=\"no-storage\" hidden></p>") : Html.NONE,
+            alarms),
         Html.of("%s%s", sections, Html.section("nodes", "Nodes", true, nodes.table())),
         true,
         null);
@@ -297,7 +307,10 @@ public final class Console implements AutoCloseable {
       if (!action.cameTooLate(e)) {
         throw e;
       }
-      outcomes.put(user, new Overview.Outcome(action, "Nothing was changed: " + explain(e)));
+      String text =
+          "Nothing was changed at %tT UTC. The reason then: %s"
+              .formatted(LocalTime.now(ZoneOffset.UTC), explain(e));
+      outcomes.put(user, new Overview.Outcome(action, text));
     }
     if (action == Action.DISMISS) {
       outcomes.put(

@@ -32,7 +32,13 @@ public record NodeHealth(List<Node> nodes, boolean catalogAnswers) {
             .anyMatch(node -> node.role() == Member.Role.PROXY && node.state() == State.UP);
   }
 
-  Html alarms() {
+  boolean lacksStorage() {
+    List<Node> blobs = byRole().getOrDefault(Member.Role.BLOB, List.of());
+    return !blobs.isEmpty() && blobs.stream().allMatch(node -> node.state() == State.DOWN);
+  }
+
+  /** Engine A may be off on purpose, if the cluster {@code canDoWithoutA}. */
+  Html alarms(boolean canDoWithoutA) {
     if (!catalogAnswers) {
       return Html.alarm(
           "The catalog does not answer, so no statement can run. Nodes are shown as they were last heard of.");
@@ -40,6 +46,7 @@ public record NodeHealth(List<Node> nodes, boolean catalogAnswers) {
     return Html.join(
         byRole().entrySet().stream()
             .filter(role -> role.getValue().stream().anyMatch(node -> node.state() != State.UP))
+            .filter(role -> !canDoWithoutA || role.getKey() != Member.Role.ENGINE_A)
             .map(role ->
                 Html.alarm(
                     role.getValue().stream().allMatch(node -> node.state() == State.DOWN)

@@ -12,16 +12,21 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
 
   record Parts(Html alarms, Html sections) {}
 
+  /** {@code canDoWithoutA} is false also if that could not be read. */
+  record Page(Html alarms, Html sections, boolean canDoWithoutA) {}
+
   /** A source that has frozen still counts as followed for a minute. */
   private static final int ALARMING_LAG_SECONDS = 10;
+
+  private static final String NO_NEEDS = "Yes. No table, known statement or setting needs it.";
 
   private interface Content {
     Html read() throws SQLException;
   }
 
   /** The one that asks most of other nodes comes last, so that a silent node costs only that. */
-  Parts read() {
-    Html stops = stops();
+  Page read() {
+    Html stops = Html.of("%s%s", stops(), halt());
     Html sections =
         Html.join(
             Stream.of(
@@ -33,13 +38,11 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
                 section("drift", "Drift", false, this::drift),
                 section("slow", "Slower on engine B", true, this::slow)));
     Parts adopted = adopted();
-    return new Parts(
+    Html needs = section("needs", "Can engine A be turned off?", true, this::needs);
+    return new Page(
         Html.of("%s%s", stops, adopted.alarms()),
-        Html.of(
-            "%s%s%s",
-            sections,
-            adopted.sections(),
-            section("needs", "Can engine A be turned off?", true, this::needs)));
+        Html.of("%s%s%s", sections, adopted.sections(), needs),
+        needs.markup().contains(Html.quiet(NO_NEEDS).markup()));
   }
 
   private Html section(String id, String title, boolean wide, Content content) {
@@ -91,11 +94,27 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
     try {
       List<Views.Row> troubled =
           views.rows(
-              "SELECT name, state, error FROM turntable.subscriptions WHERE state IN ('stopped', 'retrying') OR (state = 'following' AND lag_seconds > ?) ORDER BY 1",
+              "SELECT name, state, error FROM turntable.subscriptions WHERE state IN ('stopped', 'retrying') OR (state = 'copying' AND error IS NOT NULL) OR (state <> 'disabled' AND lag_seconds > ?) ORDER BY 1",
               ALARMING_LAG_SECONDS);
       return Html.alarms("stops", troubled.stream().map(Overview::troubleOf));
     } catch (SQLException _) {
       // The subscriptions' own section says why.
+      return Html.NONE;
+    }
+  }
+
+  private Html halt() {
+    try {
+      return Html.alarms(
+          "halt",
+          views
+              .rows("SELECT id, state, note FROM turntable.migrations ORDER BY id DESC LIMIT 1")
+              .stream()
+              .filter(newest -> newest.get("state").equals("halted"))
+              .map(newest ->
+                  "Migration " + newest.get("id") + " has halted: " + newest.get("note")));
+    } catch (SQLException _) {
+      // The migrations' own section says why.
       return Html.NONE;
     }
   }
@@ -106,6 +125,8 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
         + switch (subscription.get("state")) {
           case "stopped" -> " has stopped: " + subscription.get("error");
           case "retrying" -> " is retrying: " + subscription.get("error");
+          case String _ when !subscription.get("error").isEmpty() ->
+              " is held up: " + subscription.get("error");
           default -> " is over " + ALARMING_LAG_SECONDS + " seconds behind its source.";
         };
   }
@@ -145,7 +166,7 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
             this::buttons,
             "SELECT id, "
                 + Views.time("started_at")
-                + " AS \"started, UTC\", requested_by AS \"by\", CASE WHEN undoes IS NULL THEN tables ELSE 'undo of ' || undoes END AS tables, upper(engine) AS \"to\", state, CASE WHEN state = 'running' AND total = 0 THEN 'counting' ELSE moved || ' of ' || total END AS \"in place\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note, id = max(id) OVER () AS _newest, undoable AS _undoable FROM turntable.migrations ORDER BY id DESC"),
+                + " AS \"started, UTC\", requested_by AS \"by\", CASE WHEN undoes IS NULL THEN tables ELSE 'undo of ' || undoes END AS tables, upper(engine) AS \"to\", CASE WHEN state <> 'halted' OR id = max(id) OVER () THEN state WHEN lead(undoes) OVER (ORDER BY id) = id THEN 'undone' ELSE 'replaced' END AS state, CASE WHEN state = 'running' AND total = 0 THEN 'counting' ELSE moved || ' of ' || total END AS \"in place\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note, id = max(id) OVER () AS _newest, undoable AS _undoable FROM turntable.migrations ORDER BY id DESC"),
         moveForm(user, "", "b", Html.NONE));
   }
 
@@ -222,11 +243,10 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
   }
 
   private Html needs() throws SQLException {
-    String yes = "Yes. No table, known statement or setting needs it.";
     Html needs =
         views.table(
             "needs",
-            yes,
+            NO_NEEDS,
             need ->
                 switch (need.get("needed by")) {
                   case "statement" ->
@@ -241,7 +261,7 @@ record Overview(Views views, SignIns.SignIn user, @Nullable Outcome outcome) {
             "SELECT kind AS \"needed by\", name, tables, reason, role, application, runs, "
                 + Views.time("last_seen")
                 + " AS \"last seen, UTC\", shape AS _shape FROM turntable.needs_summary ORDER BY kind = 'statement', kind, reason, name, shape");
-    return needs.equals(Html.quiet(yes))
+    return needs.equals(Html.quiet(NO_NEEDS))
         ? needs
         : Html.of("<p><b>No.</b> These still need it.</p>%s", needs);
   }

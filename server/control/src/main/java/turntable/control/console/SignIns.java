@@ -73,6 +73,11 @@ final class SignIns {
   }
 
   Html whyEnded(String id) {
-    return Objects.requireNonNullElse(reasons.getIfPresent(id), Html.NONE);
+    return Objects.requireNonNullElse(
+        reasons.getIfPresent(id),
+        id.isEmpty()
+            ? Html.NONE
+            : Html.quiet(
+                "Your sign-in has ended. It lasts 12 hours, or until you sign out or the controller restarts."));
   }
 }

@@ -16,6 +16,7 @@ record TablePages(Databases databases, WebRequest request) {
     Connection connect(@Nullable String name) throws SQLException;
   }
 
+  private static final String NO_SUCH_TABLE = "There is no such table.";
   private static final String ONE_TABLE =
       " WHERE database = current_database() AND table_schema = ? AND table_name = ?";
 
@@ -32,28 +33,35 @@ record TablePages(Databases databases, WebRequest request) {
             "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate ORDER BY 1")) {
       String database = row.get("datname");
       try (Connection connection = databases.connect(database)) {
-        found.add(
-            Html.of(
-                "<h3>Database %s</h3>%s",
-                database, search(new Views(connection, request), database, text)));
+        Views views = new Views(connection, request);
+        Views.Page page =
+            views.page("in " + database, TableSearch.SQL, new TableSearch(text).parameters());
+        if (!page.rows().isEmpty()) {
+          found.add(
+              Html.of(
+                  "<h3>Database %s</h3>%s",
+                  database, Views.table(page, table -> link(database, table))));
+        }
       }
     }
     return Html.section(
-        "found", "Tables", true, Html.of("%s%s", searchForm(text), Html.join(found.stream())));
+        "found",
+        "Tables",
+        true,
+        Html.of(
+            "%s%s",
+            searchForm(text),
+            found.isEmpty()
+                ? Html.quiet("No table has that in its name.")
+                : Html.join(found.stream())));
   }
 
-  private static Html search(Views views, String database, String text) throws SQLException {
-    return views.table(
-        "in " + database,
-        "No table here has that in its name.",
-        table ->
-            Html.of(
-                "<a href=\"/table?database=%s&amp;schema=%s&amp;name=%s\">History</a>",
-                URLEncoder.encode(database, UTF_8),
-                URLEncoder.encode(table.get("schema"), UTF_8),
-                URLEncoder.encode(table.get("name"), UTF_8)),
-        TableSearch.SQL,
-        new TableSearch(text).parameters());
+  private static Html link(String database, Views.Row table) {
+    return Html.of(
+        "<a href=\"/table?database=%s&amp;schema=%s&amp;name=%s\">History</a>",
+        URLEncoder.encode(database, UTF_8),
+        URLEncoder.encode(table.get("schema"), UTF_8),
+        URLEncoder.encode(table.get("name"), UTF_8));
   }
 
   Html table(String database, String schema, String name) throws SQLException {
@@ -68,18 +76,27 @@ record TablePages(Databases databases, WebRequest request) {
 
   private static Html table(Views views, String place, String schema, String name)
       throws SQLException {
+    String title = schema + "." + name + place;
+    if (views
+        .rows(
+            "SELECT 1 FROM turntable.routes WHERE table_schema = ? AND table_name = ?",
+            schema,
+            name)
+        .isEmpty()) {
+      return Html.section("table", title, true, Html.quiet(NO_SUCH_TABLE));
+    }
     return Html.of(
         "%s%s%s%s",
         Html.section(
             "table",
-            schema + "." + name + place,
+            title,
             true,
             views.table(
                 "table",
-                "There is no such table.",
+                NO_SUCH_TABLE,
                 "SELECT upper(engine) AS engine, (SELECT epoch FROM turntable.routes WHERE table_schema = ? AND table_name = ?) AS epoch, concat_ws(': ', verdict, reason) AS verdict, shapes_seen AS \"statements seen\", shapes_passed AS \"passed on B\", blockers, "
                     + Views.time("seen_since")
-                    + " AS \"since, UTC\" FROM turntable.evidence"
+                    + " AS \"first seen, UTC\" FROM turntable.evidence"
                     + ONE_TABLE,
                 schema,
                 name,

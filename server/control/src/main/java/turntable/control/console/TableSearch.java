@@ -5,9 +5,13 @@ import java.util.stream.Collectors;
 
 /**
  * The query for the tables that have a text in their full name, or in a partition's. A star stands
- * for any text, and case does not count.
+ * for any text, and neither case nor quotation marks count.
  */
 record TableSearch(String text) {
+  TableSearch {
+    text = text.replace("\"", "");
+  }
+
   static final String SQL =
       """
       WITH RECURSIVE wanted (prefix, letters, folded, pattern) AS (SELECT CASE WHEN ? THEN current_database() || '.' ELSE '' END, ?, ?, ?),
@@ -22,13 +26,16 @@ record TableSearch(String text) {
       ORDER BY length(table_name), 1, 2\
       """;
 
-  /** The server folds only ASCII, so it is told which letters to fold. */
+  /**
+   * The server folds only ASCII, so it is told which letters to fold. The quotation mark has no
+   * counterpart, and so is dropped.
+   */
   Object[] parameters() {
     String lower = folded(Character::toLowerCase);
     String pattern = "%" + lower.replace("\\", "\\\\").replace("_", "\\_").replace('*', '%') + "%";
-    boolean namesDatabase = text.indexOf('.') != text.lastIndexOf('.');
+    boolean namesDatabase = text.contains(".");
     return new Object[] {
-      namesDatabase, folded(Character::toUpperCase) + text, lower + lower, pattern
+      namesDatabase, folded(Character::toUpperCase) + text + '"', lower + lower, pattern
     };
   }
 

@@ -138,7 +138,7 @@ final class Applier {
   }
 
   /** Some commands change rows and are followed by no message. */
-  void requireAllFollowed() throws SQLException {
+  int requireAllFollowed() throws SQLException {
     // A commit can arrive before the source's other sessions see the table that it made.
     Set<Long> ids = new HashSet<>(skipped);
     ids.addAll(progress.followedIds());
@@ -152,7 +152,7 @@ final class Applier {
             copy.name());
       }
     }
-    requireFollowed(ids);
+    return requireFollowed(ids);
   }
 
   /** Only while nothing else is uncommitted. */
@@ -160,12 +160,15 @@ final class Applier {
     sent.advanceHorizons(source, target, progress);
   }
 
-  private void requireFollowed(Collection<Long> ids) throws SQLException {
+  /** Returns how many of them are published and followed. */
+  private int requireFollowed(Collection<Long> ids) throws SQLException {
+    List<Published> published = Published.among(source, ids);
     // Only the whole list says whether a partition is published by itself or by its root.
-    if (Published.among(source, ids).stream().anyMatch(this::needsAttention)
+    if (published.stream().anyMatch(this::needsAttention)
         && source.published().stream().anyMatch(this::needsAttention)) {
       throw new StartOver("a table must be copied or compared");
     }
+    return (int) published.stream().filter(progress::follows).count();
   }
 
   private boolean needsAttention(Published table) {

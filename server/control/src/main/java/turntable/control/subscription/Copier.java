@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 import turntable.sql.SqlState;
@@ -12,6 +13,15 @@ import turntable.sql.SqlState;
 record Copier(Servers servers, Source source, Sql target, Progress progress) {
   /** Rows are passed on in pieces of about this size. */
   private static final int PIECE_BYTES = 64 << 10;
+
+  /** What of a table can refuse a row. */
+  private static final String DEFINITION =
+      """
+      SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = CAST(? AS text)::regclass
+      UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = CAST(? AS text)::regclass
+      UNION ALL SELECT concat_ws(' ', attname, atttypid, atttypmod, attnotnull) FROM pg_attribute WHERE attrelid = CAST(? AS text)::regclass
+      ORDER BY 1\
+      """;
 
   void requireEmpty(List<Published> tables) throws SQLException {
     source.tablesFitting(target, tables);
@@ -34,14 +44,25 @@ record Copier(Servers servers, Source source, Sql target, Progress progress) {
         progress.giveUp(target, relative);
       }
     }
+    String started = source.started();
     try (Snapshot snapshot = Snapshot.take(servers)) {
       servers.forEach(
           tables,
           snapshot,
           (reader, table) -> {
-            failures.watch(table, () -> copy(reader, table, snapshot));
+            failures.watch(
+                table, () -> circumstancesOf(table, started), () -> copy(reader, table, snapshot));
             done.incrementAndGet();
           });
+    }
+  }
+
+  private @Nullable String circumstancesOf(Published table, String sourceStarted) {
+    try (Sql here = servers.target()) {
+      return sourceStarted + here.texts(DEFINITION, table.name(), table.name(), table.name());
+    } catch (SQLException _) {
+      // The copy meets that fault too, and reports it.
+      return null;
     }
   }
 

@@ -82,7 +82,7 @@ final class Follower {
         tables,
         LogSequenceNumber.valueOf(applied).asString(),
         asOf == null ? null : Math.max(0, Duration.between(asOf, Instant.now()).toMillis() / 1e3),
-        error == null ? null : error.getMessage());
+        error == null ? copyFailures.delay() : error.getMessage());
   }
 
   /** Whether it comes from a fault, or a slot or lock in use. Those need no person. */
@@ -255,7 +255,8 @@ final class Follower {
         applier.advanceHorizons(sent);
       }
       if (between && look.passed()) {
-        applier.requireAllFollowed();
+        tables = applier.requireAllFollowed();
+        copied.set(tables);
         look = Deadline.after(LOOK_EVERY);
       }
       Output message = stream.next();

@@ -71,7 +71,8 @@ setInterval(() => {
   // The two are fetched at different moments, so the proxies are named only if the nodes came well after.
   const silent = age("/nodes") >= STALE_MS;
   stale.hidden = !silent && (age("/") < STALE_MS || age("/") - age("/nodes") < PAUSE_MS * 2);
+  const late = document.getElementById("no-storage") ? "The cluster has not answered in time." : "No proxy has answered in time.";
   stale.textContent = silent
     ? `The controller does not answer. This page is as it was at ${since}.`
-    : `No proxy has answered in time. Apart from the nodes, this page is as it was at ${since}.`;
+    : `${late} Apart from the nodes, this page is as it was at ${since}.`;
 }, 500);

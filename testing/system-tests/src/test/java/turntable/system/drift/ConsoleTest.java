@@ -56,6 +56,17 @@ public class ConsoleTest {
   }
 
   @Test
+  void aClusterThatHasLeftEngineAShowsNothingFalse() throws SQLException {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory);
+        Sql sql = new Sql(cluster.connect())) {
+      sql.run("ALTER SYSTEM SET turntable.default_engine = b");
+      cluster.stop("engine-a-1");
+      cluster.stop("engine-a-2");
+      browse(cluster, "after", "");
+    }
+  }
+
+  @Test
   void aSubscriptionShowsAsItIs() throws SQLException {
     try (Postgres source = new Postgres("-c wal_level=logical");
         EmbeddedCluster cluster = new EmbeddedCluster(directory);

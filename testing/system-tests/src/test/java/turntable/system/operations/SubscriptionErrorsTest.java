@@ -16,6 +16,9 @@ import turntable.system.ToleratesPauses;
 /** A subscription that cannot go on says so, and repeats nothing of its connection string. */
 @ToleratesPauses
 class SubscriptionErrorsTest extends SubscriptionFixture {
+  private static final String SLOTS_WAITING =
+      "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event_type = 'Lock'";
+
   @Test
   void noErrorShowsAPasswordThatAnotherOptionHasSwallowed() throws Exception {
     follow("ALL TABLES");
@@ -139,5 +142,50 @@ class SubscriptionErrorsTest extends SubscriptionFixture {
     run(source, "DELETE FROM t WHERE id < 0");
     awaitFollowing();
     assertSameRows("TABLE t");
+  }
+
+  @Test
+  void aCopyIsNoLongerStoppedByAConstraintThatIsGone() throws Exception {
+    run(source, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (-1)");
+    run(cluster, "CREATE TABLE t (id int CONSTRAINT positive CHECK (id > 0))");
+    subscribe("");
+    awaitStop("positive");
+
+    // The source's open transaction holds the next copy back until the table here is locked.
+    try (Connection writer = begin(source, "INSERT INTO t VALUES (2)")) {
+      await(source, SLOTS_WAITING, "1");
+      run(cluster, "ALTER TABLE t DROP CONSTRAINT positive");
+      try (Connection _ = locking("t")) {
+        writer.commit();
+        await("SELECT state, error IS NULL FROM turntable.subscriptions", "copying|t");
+      }
+    }
+    awaitFollowing();
+  }
+
+  @Test
+  void aCopyThatWaitsForATransactionOnTheSourceSaysSo() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE later (id int PRIMARY KEY)");
+    follow("TABLE t");
+
+    try (Connection _ = begin(source, "INSERT INTO t VALUES (1)")) {
+      run(source, "ALTER PUBLICATION p ADD TABLE later");
+      run(source, "INSERT INTO later VALUES (1)");
+      await(
+          "SELECT state, error ~ 'transaction .* on the source' FROM turntable.subscriptions",
+          "copying|t");
+    }
+
+    await("SELECT state, error IS NULL FROM turntable.subscriptions", "following|t");
+  }
+
+  @Test
+  void aTableThatLeavesThePublicationIsNoLongerCounted() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE old (id int PRIMARY KEY)");
+    follow("TABLE t, old");
+
+    run(source, "ALTER PUBLICATION p DROP TABLE old");
+
+    await("SELECT tables_copied, tables FROM turntable.subscriptions", "1|1");
   }
 }
