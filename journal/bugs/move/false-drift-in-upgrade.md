@@ -14,7 +14,11 @@ Found by a model tester of the operator's tools.
 
 ## Again, after a4f7e0ac
 
-**Open.** A model tester found it twice in two runs, with a new proxy and an old engine A. `GROUP BY CUBE (s COLLATE "C", s)` is now bound as in PostgreSQL, and an old engine A binds its text the old, wrong way.
+A model tester found it twice in two runs, with a new proxy and an old engine A. `GROUP BY CUBE (s COLLATE "C", s)` is now bound as in PostgreSQL, and an old engine A binds its text the old, wrong way.
 A sample then blames engine B's rule for grand totals, and every `ROLLUP` stays on A until the report is released. No client gets a wrong answer from B.
 
-An old engine does not say that its plan differed. The proxy could take every mismatch for unknown while engine A runs another build, but would then miss real drift during each upgrade. That was not built.
+**Fix.** A node of A now says with each sample whether it planned the text as the proxy did. If it did not, a mismatch is taken for unknown. So is one from a node that says nothing, until the cluster has version 7 and so no node of a4f7e0ac.
+
+**Cost.** Samples of those statements find no drift until A's nodes are upgraded. Witness checks go on, and a verified table leaves such a statement to A.
+
+**Test.** `OtherBuildOfATest`. No test runs a node of a4f7e0ac for this.

@@ -66,17 +66,18 @@ public final class RecordType<T> {
 
   /** Rejected if the key is taken. */
   public EntryChange create(String key, long entryId, T value) {
-    return new EntryChange.Create(entry(name(key), entryId, value), Engine.A);
+    return new EntryChange.Create(entry(name(key), entryId, 0, value), Engine.A);
   }
 
-  /** Rejected if the entry has changed since it was read. */
+  /** Rejected if the entry has changed since it was read. One transaction may stage several. */
   public EntryChange replace(Entry old, T value) {
-    return new EntryChange.Replace(entry(old.name(), old.id(), value), old.definedAt());
+    return new EntryChange.Replace(
+        entry(old.name(), old.id(), old.definedAt(), value), old.definedAt());
   }
 
-  private Entry entry(Entry.Name name, long id, T value) {
+  private Entry entry(Entry.Name name, long id, long definedAt, T value) {
     ByteBuf bytes = Unpooled.buffer().writeByte(FORMAT);
     codecs.getLast().write(value, bytes);
-    return new Entry(name, id, Entry.Kind.RECORD, 0, ByteBufUtil.getBytes(bytes));
+    return new Entry(name, id, Entry.Kind.RECORD, definedAt, ByteBufUtil.getBytes(bytes));
   }
 }

@@ -2,7 +2,6 @@ package turntable.engine;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -11,8 +10,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.write.apply.Preview;
 import turntable.engineapi.Request;
-import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Sample;
 import turntable.kernel.Resources;
 
@@ -92,10 +91,9 @@ public final class Costs {
         : null;
   }
 
-  CompletableFuture<Sample> sample(Supplier<List<Answer>> work, boolean ofRecomputations) {
+  CompletableFuture<Sample> sample(Supplier<Preview> work) {
     return price(work, sampleNanos)
-        .thenApply(priced ->
-            new Sample(priced.result(), priced.nanos() / 1_000, usualMicros(), ofRecomputations));
+        .thenApply(priced -> priced.result().toSample(priced.nanos() / 1_000, usualMicros()));
   }
 
   <T> CompletableFuture<T> witness(Supplier<T> work) {

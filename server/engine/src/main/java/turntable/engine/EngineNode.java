@@ -287,12 +287,10 @@ public final class EngineNode implements AutoCloseable {
       case Request.Read(Call call, Request.Purpose purpose, var recomputations)
           when purpose == Request.Purpose.SAMPLE ->
           costs
-              .sample(
-                  () ->
-                      job.memory()
-                          .computing(
-                              () -> Preview.of(new Execution(services, job, call), recomputations)),
-                  !recomputations.isEmpty())
+              .sample(() ->
+                  job.memory()
+                      .computing(
+                          () -> Preview.of(new Execution(services, job, call), recomputations)))
               .thenApply(sample -> new Reply.Rows(Sample.CODEC.toBytes(sample), 1, false));
       case Request.Read(Call call, Request.Purpose _, var _)
           when call.retrace() instanceof Retrace.Now wanted -> {

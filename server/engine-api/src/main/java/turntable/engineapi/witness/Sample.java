@@ -3,6 +3,7 @@ package turntable.engineapi.witness;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.net.codec.Codec;
 import turntable.sql.plan.Program;
 
@@ -15,9 +16,20 @@ import turntable.sql.plan.Program;
  * @param usualCpuMicros what the node has lately spent on a client's statement
  * @param ofRecomputations whether it has instead one answer for each of those that were asked for.
  *     A node of an earlier release ignores them.
+ * @param asPlanned false if its build made another plan of the text than the proxy's did. Null from
+ *     a node of an earlier release.
  */
 public record Sample(
-    List<Answer> answers, long cpuMicros, double usualCpuMicros, boolean ofRecomputations) {
+    List<Answer> answers,
+    long cpuMicros,
+    double usualCpuMicros,
+    boolean ofRecomputations,
+    @Nullable Boolean asPlanned) {
+  /** For an engine that gave no more than this. */
+  public Sample(Answer answer, long cpuMicros) {
+    this(List.of(answer), cpuMicros, 0, false, true);
+  }
+
   public static final Codec<Sample> CODEC = Codec.tagged(Sample.class);
 
   /** A program's queries, each after those whose rows it reads. */

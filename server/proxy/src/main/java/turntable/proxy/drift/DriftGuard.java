@@ -32,6 +32,7 @@ import turntable.controlapi.Runs;
 import turntable.engineapi.Recomputation;
 import turntable.engineapi.Terms;
 import turntable.engineapi.witness.Answer;
+import turntable.metadata.Entries;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
@@ -108,7 +109,7 @@ public final class DriftGuard implements AutoCloseable {
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
     bans = new Bans(quarantines, witnesses, rebind);
     onCluster = new ClusterCheck(transport, catalog, witnesses, findings);
-    shadow = new Shadow(dispatcher, findings, meter);
+    shadow = new Shadow(catalog, dispatcher, findings, meter);
     Slowdowns slowdowns = new Slowdowns();
     sampler = new Sampler(new Repeats(catalog, dispatcher), shadow, meter, slowdowns);
     rehearsal = new Rehearsal(catalog, dispatcher, meter);
@@ -260,7 +261,7 @@ public final class DriftGuard implements AutoCloseable {
 
   /**
    * Runs a statement through {@code runner}. Without {@code committedSchema}, its tables may be
-   * defined only in its own transaction.
+   * defined only in its own transaction. Such a change may also have them {@code verifiedHere}.
    */
   public Result run(
       Runner runner,
@@ -268,6 +269,7 @@ public final class DriftGuard implements AutoCloseable {
       Invocation invocation,
       ReadPoint point,
       boolean committedSchema,
+      boolean verifiedHere,
       Supplier<Caller> caller) {
     return runRecords.around(
         statement,
@@ -276,7 +278,12 @@ public final class DriftGuard implements AutoCloseable {
         watch ->
             run(
                 new Passage(
-                    runner, watch, statement, insisting(statement, invocation, point), point),
+                    runner,
+                    watch,
+                    statement,
+                    insisting(statement, invocation, point),
+                    point,
+                    verifiedHere),
                 point,
                 committedSchema,
                 caller));
@@ -480,6 +487,7 @@ public final class DriftGuard implements AutoCloseable {
     private final Statement statement;
     private final Invocation invocation;
     private final ReadPoint snapshot;
+    private final boolean verifiedHere;
     private long decidedAt = -1;
     private boolean admitted;
 
@@ -488,7 +496,9 @@ public final class DriftGuard implements AutoCloseable {
         Watch watch,
         Statement statement,
         Invocation invocation,
-        ReadPoint snapshot) {
+        ReadPoint snapshot,
+        boolean verifiedHere) {
+      this.verifiedHere = verifiedHere;
       this.snapshot = snapshot;
       this.runner = runner;
       this.watch = watch;
@@ -563,7 +573,7 @@ public final class DriftGuard implements AutoCloseable {
 
     @Override
     public boolean verifies() {
-      return DriftGuard.this.verifies(statement);
+      return verifiedHere || DriftGuard.this.verifies(statement);
     }
 
     @Override
@@ -684,6 +694,11 @@ public final class DriftGuard implements AutoCloseable {
   /** Whether one of its tables is set to have every statement compared first. */
   public boolean verifies(Statement statement) {
     return verifies(statement.tableIds(), quarantines.current());
+  }
+
+  /** The same under a transaction's own entries. */
+  public static boolean verifies(Statement statement, Entries entries) {
+    return verifies(statement.tableIds(), Quarantines.in(entries));
   }
 
   private static boolean verifies(long[] tableIds, Quarantine quarantine) {

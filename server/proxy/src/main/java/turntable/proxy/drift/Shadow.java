@@ -7,9 +7,11 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
@@ -52,11 +54,16 @@ final class Shadow {
   /** Real Spark takes seconds over a short recursion. */
   static final Duration LEAST_ON_B = Duration.ofSeconds(20);
 
+  /** From this cluster version on, a node of A that does not say binds as this build does. */
+  private static final int BOUND_ALIKE_SINCE = 7;
+
+  private final Catalog catalog;
   private final Dispatcher dispatcher;
   private final Findings findings;
   private final Meter meter;
 
-  Shadow(Dispatcher dispatcher, Findings findings, Meter meter) {
+  Shadow(Catalog catalog, Dispatcher dispatcher, Findings findings, Meter meter) {
+    this.catalog = catalog;
     this.dispatcher = dispatcher;
     this.findings = findings;
     this.meter = meter;
@@ -130,6 +137,11 @@ final class Shadow {
     BoundStatement bound = run.statement().shipped();
     Optional<Comparison.Difference> difference =
         difference(bound, queries, a.answers(), b.answers());
+    if (difference.isPresent()
+        && !Objects.requireNonNullElse(a.asPlanned(), catalog.version() >= BOUND_ALIKE_SINCE)) {
+      // In an upgrade, it may be engine A's build that takes the text for something else.
+      return Finding.UNKNOWN;
+    }
     difference.ifPresent(found ->
         findings.report(
             watch,
@@ -155,7 +167,7 @@ final class Shadow {
       if (e.state() != SqlState.QUERY_CANCELED) {
         throw e;
       }
-      return new Sample(List.of(Answer.STOPPED), limit.toNanos() / 1_000, 0, false);
+      return new Sample(Answer.STOPPED, limit.toNanos() / 1_000);
     }
   }
 
@@ -252,7 +264,7 @@ final class Shadow {
         throw e;
       }
       // The engine could not compile it.
-      return new Sample(List.of(Answer.failed(e.state())), 0, 0, false);
+      return new Sample(Answer.failed(e.state()), 0);
     }
   }
 }

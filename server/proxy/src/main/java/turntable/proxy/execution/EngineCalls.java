@@ -134,11 +134,15 @@ public final class EngineCalls {
       ReadPoint point,
       boolean committedSchema) {
     long start = System.nanoTime();
+    boolean verifiedHere =
+        !committedSchema
+            && session.conditions().has(Condition.SCHEMA_CHANGES)
+            && DriftGuard.verifies(statement, host.transaction().entries());
     return lineOf(statement, session)
         .timed(
             host.services()
                 .drift()
-                .run(runner, statement, invocation, point, committedSchema, caller),
+                .run(runner, statement, invocation, point, committedSchema, verifiedHere, caller),
             start);
   }
 

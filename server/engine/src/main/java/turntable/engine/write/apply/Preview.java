@@ -39,27 +39,33 @@ public final class Preview {
   private static final double DRAW = 1.0 / 1024;
 
   private final Execution execution;
+  private final boolean ofRecomputations;
   private final List<Answer> answers = new ArrayList<>();
 
-  private Preview(Execution execution) {
+  private Preview(Execution execution, boolean ofRecomputations) {
+    this.ofRecomputations = ofRecomputations;
     this.execution = execution;
   }
 
-  /** The answers of a {@link Sample}. */
-  public static List<Answer> of(Execution execution, List<Recomputation> recomputations) {
+  public static Preview of(Execution execution, List<Recomputation> recomputations) {
     execution.fixDraws(DRAW);
     execution.loadTables();
-    Preview preview = new Preview(execution);
-    if (!recomputations.isEmpty()) {
+    Preview preview = new Preview(execution, !recomputations.isEmpty());
+    if (preview.ofRecomputations) {
       recomputations.forEach(preview::recompute);
-      return preview.answers;
+      return preview;
     }
     switch (execution.statement().program()) {
       case Program.Read<PlannedQuery>(var query) ->
           preview.run(query, () -> BatchRouting.open(execution, query));
       case Program.Write<PlannedQuery> write -> preview.write(write);
     }
-    return preview.answers;
+    return preview;
+  }
+
+  public Sample toSample(long cpuMicros, double usualCpuMicros) {
+    return new Sample(
+        answers, cpuMicros, usualCpuMicros, ofRecomputations, !execution.statement().forOneText());
   }
 
   private void recompute(Recomputation wanted) {

@@ -225,6 +225,7 @@ final class Partitions {
           successions.handTo(partition);
         });
     new PartitionUpkeep(editor).follow(tree.table(), editor.entries(), true);
+    Verification.passOn(table, tree.table(), editor);
     editor
         .workspace()
         .copy(
@@ -401,6 +402,7 @@ final class Partitions {
                             .toList(),
                         stored.nextColumnId())));
     successions.passRoutines(table);
+    Verification.passOn(tree.table(), table, editor);
 
     for (Item index : indexes) {
       StoredObject.IndexKind kind = Indexes.index(index).kind();
