@@ -142,11 +142,18 @@ final class Lane {
     }
     Address partner = lot.partner();
     Loan loan = lot.loan(context);
-    if (partner != null) {
-      loan.partner().follow(lines.apply(partner));
-    }
-    if (lot.pieces().size() > SlicedBatch.SLICE) {
-      screen(lot.pieces(), loan);
+    try {
+      if (partner != null) {
+        loan.partner().follow(lines.apply(partner));
+      }
+      if (lot.pieces().size() > SlicedBatch.SLICE) {
+        screen(lot.pieces(), loan);
+      }
+    } catch (RuntimeException | Error failure) {
+      // No batch has begun that would give back the locks which its pieces have waited for.
+      loan.dismissLenders();
+      loan.abandon();
+      throw failure;
     }
     if (partner == null && !waitsForStorage && lot.pieces().size() > SlicedBatch.SLICE) {
       SlicedBatch sliced = new SlicedBatch(context, loan);
