@@ -44,10 +44,10 @@ final class ShownSnapshots {
     // A partition has no head of its own.
     Entries entries = cluster.entries();
     for (long id : tableIds) {
-      if (entries.byId(id) instanceof Item item
-          && item.partition() != null
-          && Adoption.of(item.rel()) instanceof Adoption adoption
-          && adoption.taken() instanceof Adoption.Taken taken) {
+      Item item = entries.byId(id);
+      Adoption adoption = item == null || item.partition() == null ? null : Adoption.of(item.rel());
+      Adoption.Taken taken = adoption == null ? null : adoption.taken();
+      if (taken != null) {
         snapshots.put(id, taken.snapshotId());
       }
     }

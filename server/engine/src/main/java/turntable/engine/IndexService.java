@@ -6,7 +6,6 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.net.Deadline;
 import turntable.net.Transport;
-import turntable.sql.SqlException;
 import turntable.table.Tables;
 import turntable.table.read.ChangedRowsCheck;
 
@@ -30,9 +29,7 @@ final class IndexService {
                             build.tableId(),
                             build.done(),
                             build.total(),
-                            build.badFile() instanceof SqlException error
-                                ? Reply.Failed.of(error)
-                                : null))
+                            build.badFile() == null ? null : Reply.Failed.of(build.badFile())))
                     .toList()));
     transport.serveBlocking(CandidateCheck.METHOD, request -> check(request, tables));
   }

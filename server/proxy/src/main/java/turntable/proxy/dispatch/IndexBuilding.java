@@ -14,7 +14,6 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.CandidateCheck;
 import turntable.engineapi.CandidateCheck.Reached;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Reply;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
@@ -159,8 +158,8 @@ public final class IndexBuilding {
   private void requireNoBadFile(Member builder) {
     for (EngineProtocol.IndexBuild build :
         Transport.await(buildsOn(builder).exceptionally(_ -> List.of()))) {
-      if (build.tableId() == tableId && build.badFile() instanceof Reply.Failed failure) {
-        throw failure.toException();
+      if (build.tableId() == tableId && build.badFile() != null) {
+        throw build.badFile().toException();
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
@@ -217,7 +218,7 @@ public final class CachedPlan {
 
     followedIds =
         Arrays.stream(statement.tableIds())
-            .filter(id -> names.entries().byId(id) instanceof Item item && item.isFollowed())
+            .filter(id -> Stream.ofNullable(names.entries().byId(id)).anyMatch(Item::isFollowed))
             .toArray();
     this.constantErrors = constantErrors;
     scope = names.scope();

@@ -89,9 +89,10 @@ public final class StoppedSources {
   }
 
   Optional<Adoption.Behind> firstBehind(long[] tableIds) {
+    Deadline past = Deadline.after(ANSWER_LASTS.negated());
     long[] unsure =
         Arrays.stream(tableIds)
-            .filter(id -> !(currentUntil.get(id) instanceof Deadline until) || until.passed())
+            .filter(id -> currentUntil.getOrDefault(id, past).passed())
             .toArray();
     if (unsure.length == 0) {
       return Optional.empty();
