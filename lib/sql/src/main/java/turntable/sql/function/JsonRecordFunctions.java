@@ -48,7 +48,7 @@ public final class JsonRecordFunctions {
             }
             return array.items().stream().map(JsonRecordFunctions::object).toList().iterator();
           });
-      r.add("pg_field_json(" + type + ", text): text", a -> field(a, Json::text));
+      r.add("pg_field_json(" + type + ", text): text", a -> field(a, JsonRecordFunctions::asJson));
       r.add("pg_field_text(" + type + ", text): text", a -> field(a, JsonFunctions::unquoted));
       r.add(
           "pg_field_array(" + type + ", text): text",
@@ -128,7 +128,9 @@ public final class JsonRecordFunctions {
       return null;
     }
     if (type.array() && !(json instanceof Json.Text)) {
-      return arrayLiteral(json, item -> literal(item, type.element(), environment));
+      return isHollow(json)
+          ? "{}"
+          : arrayLiteral(json, item -> literal(item, type.element(), environment));
     }
     if (json instanceof Fields object && type.named() instanceof NamedType.Row row) {
       RowShape shape = RowShape.of(row, environment);
@@ -139,8 +141,13 @@ public final class JsonRecordFunctions {
           .collect(Collectors.joining(",", "(", ")"));
     }
     return !type.array() && (type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB)
-        ? json.text()
+        ? asJson(json)
         : JsonFunctions.unquoted(json);
+  }
+
+  /** PostgreSQL writes a string anew, and keeps the text of anything else. */
+  private static String asJson(Json json) {
+    return json instanceof Json.Text string ? Json.quote(string.value()) : json.text();
   }
 
   private static String object(Json json) {
@@ -167,6 +174,17 @@ public final class JsonRecordFunctions {
     return array.items().stream()
         .map(item -> nested ? arrayLiteral(item, text) : element(text.apply(item)))
         .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  /** Whether it is lists of one shape around no element, which make the empty array. */
+  private static boolean isHollow(Json json) {
+    return json instanceof Items(List<Json> items, _)
+        && items.stream().allMatch(JsonRecordFunctions::isHollow)
+        && items.stream().map(JsonRecordFunctions::shape).distinct().count() < 2;
+  }
+
+  private static List<?> shape(Json lists) {
+    return ((Items) lists).items().stream().map(JsonRecordFunctions::shape).toList();
   }
 
   private static String element(@Nullable String text) {

@@ -24,6 +24,10 @@ final class FromParser {
   private static final Set<String> STARTS_JOIN =
       Keywords.words("join cross natural inner left right full");
 
+  /** Beside those that start with {@code current_}. */
+  private static final Set<String> BARE_CALLS =
+      Keywords.words("user session_user localtime localtimestamp");
+
   private FromParser() {}
 
   static FromItem item(Tokens in) {
@@ -140,7 +144,8 @@ final class FromParser {
     return in.peek(1).is("(")
         || in.at("collation", "for")
         || (in.peek(1).is(".") && in.peek(3).is("("))
-        || (!in.peek().isName() && in.peek().text().startsWith("current_"));
+        || (!in.peek().isName()
+            && (in.peek().text().startsWith("current_") || BARE_CALLS.contains(in.peek().text())));
   }
 
   private static FromItem derived(Tokens in, boolean lateral) {

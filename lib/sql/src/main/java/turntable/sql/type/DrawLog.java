@@ -172,9 +172,9 @@ public final class DrawLog {
         : null;
   }
 
-  /** Whether it still has its first values, and has more than one of some sequence. */
+  /** Whether it still has its first values, and has any. */
   public synchronized boolean isWorthRetracing() {
-    return whole && tracks.values().stream().anyMatch(track -> track.size > 1);
+    return whole && tracks.values().stream().anyMatch(track -> track.size > 0);
   }
 
   /** The last value that is taken of a sequence. */

@@ -83,16 +83,6 @@ final class CopyCommands {
     CopyOptions options =
         CopyOptions.of(
             copy.options(), true, columns.stream().map(Definition.TableColumn::name).toList());
-    if (copy.options().stream()
-            .anyMatch(option -> option.name().equals("freeze") && Options.flag(option))
-        && !session
-            .transaction()
-            .staged()
-            .isFresh(item.id(), name -> item.equals(editor.findRelation(name)))) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction");
-    }
     // A trigger may yet fill an empty field, so only the writer can tell that it is missing.
     List<Definition.TableColumn> read =
         requireNonNull(insert.plan()).firesTriggers()
@@ -118,6 +108,12 @@ final class CopyCommands {
                     session.services().memory(),
                     session.services().kernel().disk())
                 : null) {
+      if (copy.options().stream()
+          .anyMatch(option -> option.name().equals("freeze") && Options.flag(option))) {
+        // PostgreSQL asks for the rows before it refuses.
+        rows.invite();
+        requireFreezable(item, editor);
+      }
       return executor.count(
           Execution.of(
               insert,
@@ -126,6 +122,21 @@ final class CopyCommands {
               new Execution.Load(file == null ? rows : file, false)));
     } catch (SqlException error) {
       throw rows.explain(error);
+    }
+  }
+
+  private void requireFreezable(Item table, Editor editor) {
+    if (table.partitioning() != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot perform COPY FREEZE on a partitioned table");
+    }
+    if (!session
+        .transaction()
+        .staged()
+        .isFresh(table.id(), name -> table.equals(editor.findRelation(name)))) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction");
     }
   }
 

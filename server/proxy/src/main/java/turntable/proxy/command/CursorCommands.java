@@ -169,6 +169,13 @@ public final class CursorCommands {
     if (fetch.move() && fetch.count() == 0 && fetch.direction() != Statement.Direction.ABSOLUTE) {
       return Answer.done(cursor.isOnRow() ? "MOVE 1" : "MOVE 0");
     }
+    if (fetch.move()
+        && fetch.direction() == Statement.Direction.BACKWARD
+        && fetch.count() == Long.MAX_VALUE
+        && cursor.position() == 0) {
+      // PostgreSQL rewinds, which any cursor can do at its start.
+      return Answer.done("MOVE 0");
+    }
     RowSource rows = rows(cursor, fetch.direction(), fetch.count());
     if (fetch.move()) {
       return Answer.done("MOVE " + rows.count());
@@ -209,9 +216,12 @@ public final class CursorCommands {
   }
 
   private static RowSource rows(Cursor cursor, Statement.Direction direction, long count) {
+    if (count == 0 && direction != Statement.Direction.ABSOLUTE) {
+      return cursor.isOnRow() ? relative(cursor, 0) : () -> null;
+    }
     return switch (direction) {
-      case FORWARD -> count == 0 ? relative(cursor, 0) : steps(cursor, count);
-      case BACKWARD -> count == 0 ? relative(cursor, 0) : steps(cursor, -count);
+      case FORWARD -> steps(cursor, count);
+      case BACKWARD -> steps(cursor, -count);
       case RELATIVE -> relative(cursor, count);
       case ABSOLUTE -> {
         if (count < 0) {

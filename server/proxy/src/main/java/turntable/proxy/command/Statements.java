@@ -199,9 +199,7 @@ public final class Statements {
   }
 
   public void requireRunnable(Prepared statement) {
-    if (!(statement instanceof Prepared.Empty)) {
-      requireRunnable(statement instanceof Prepared.Utility utility ? utility.tree() : null);
-    }
+    requireRunnable(statement instanceof Prepared.Utility utility ? utility.tree() : null);
   }
 
   /** For a statement that is bound, and does not run at once. */

@@ -85,11 +85,16 @@ public final class CopyIn implements Iterator<@Nullable Object[]>, AutoCloseable
     return row.isPresent() ? parser.place(error, row.getAsLong()) : error;
   }
 
-  byte @Nullable [] nextMessage() {
+  /** Asks the client for its rows, unless it has. */
+  public void invite() {
     if (!invited) {
       invited = true;
       connection.replies().copyIn(binary, columns);
     }
+  }
+
+  byte @Nullable [] nextMessage() {
+    invite();
     while (true) {
       do {
         environment.checkCancelled();

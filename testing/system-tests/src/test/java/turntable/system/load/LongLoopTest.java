@@ -60,6 +60,23 @@ class LongLoopTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(value = "slow-loops", withExceptions = AssertionError.class)
+  void aLoadWithATriggerDrawsForSeveralRowsInOneRoundTrip(@TempDir Path root) throws SQLException {
+    AtomicInteger draws = new AtomicInteger();
+    try (EmbeddedCluster cluster =
+            new EmbeddedCluster(root, (_, network) -> countingDraws(network, draws));
+        Connection connection = cluster.connect();
+        Statement sql = connection.createStatement()) {
+      sql.execute("CREATE TABLE t (i int, id serial)");
+      sql.execute(
+          "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'");
+      sql.execute("CREATE TRIGGER f AFTER INSERT ON t EXECUTE FUNCTION f()");
+      sql.execute("INSERT INTO t SELECT generate_series(1, 100)");
+      assertThat(draws).hasValueLessThan(100);
+    }
+  }
+
   private static Transport countingDraws(Transport network, AtomicInteger draws) {
     return new InterceptingTransport(network) {
       @Override

@@ -75,6 +75,20 @@ final class MessagesTest {
             query("ROLLBACK AND CHAIN; SET application_name = 'undone'"),
             query("SELECT nothing")),
         same(
+            "a failed transaction binds no empty statement",
+            parse("probe", ""),
+            SYNC,
+            query("BEGIN"),
+            query("SELECT nothing"),
+            bind("", "probe", 0),
+            execute("", 0)),
+        same(
+            "a partitioned table is not loaded with FREEZE",
+            query("BEGIN; CREATE TABLE parted (k int) PARTITION BY LIST (k)"),
+            query("CREATE TABLE rest PARTITION OF parted DEFAULT"),
+            query("COPY parted FROM STDIN (FREEZE)"),
+            message('c')),
+        same(
             "numerics that are not finite, in binary",
             parse("", "SELECT 'inf'::numeric, '-inf'::numeric + id, 'nan'::numeric FROM t"),
             bind("", "", 1),
