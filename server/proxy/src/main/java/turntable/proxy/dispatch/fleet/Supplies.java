@@ -54,17 +54,23 @@ public final class Supplies {
     return new EngineProtocol.Supply(Values.encodeRows(rows, bytes), rows.hasNext());
   }
 
-  /** All the rows, for a statement that the proxy runs. */
+  /** All the rows, for a statement that the proxy runs. It too can repeat only the first chunk. */
   public Iterator<@Nullable Object[]> asValues() {
     // One by one, since values take many times their encoded size.
-    ByteBuffer encoded = ByteBuffer.wrap(first.rows());
+    ByteBuffer encoded = ByteBuffer.wrap(first().rows());
     return Stream.concat(
             Stream.generate(() -> Values.decodeRows(encoded, 1))
                 .takeWhile(row -> !row.isEmpty())
                 .map(List::getFirst),
             StreamSupport.stream(
-                Spliterators.spliteratorUnknownSize(rows, Spliterator.ORDERED), false))
+                    Spliterators.spliteratorUnknownSize(rows, Spliterator.ORDERED), false)
+                .map(this::pastFirst))
         .iterator();
+  }
+
+  private @Nullable Object[] pastFirst(@Nullable Object[] row) {
+    pastFirst = true;
+    return row;
   }
 
   public synchronized EngineProtocol.Supply first() {
