@@ -75,13 +75,15 @@ record KeyQueries(Link link, KeyList keys) {
     List<@Nullable Object> values = new ArrayList<>();
     String own = joinNumbered("a", numbers, types, values);
     String others = other.joinNumbered("b", otherNumbers, types, values);
+    // With inner joins and the comparison in WHERE, the two lists would be joined first.
     return new Sql(
         "SELECT 1 FROM "
             + link.child().sqlName()
             + " c"
             + own
+            + " LEFT"
             + others
-            + " WHERE b.n < a.n LIMIT 1",
+            + " HAVING pg_catalog.bool_or(b.n < a.n)",
         types,
         values);
   }
