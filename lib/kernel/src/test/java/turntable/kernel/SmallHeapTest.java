@@ -1,6 +1,5 @@
 package turntable.kernel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import turntable.kernel.vector.Batches;
+import turntable.net.SmallHeap;
 import turntable.sql.SqlException;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.memory.WorkMemory;
@@ -45,27 +45,7 @@ class SmallHeapTest {
           subquery results   ; 50020000   ; SELECT sum(length((SELECT repeat('x', 2500) || digit FROM small b WHERE b.id = a.id LIMIT 1))) FROM small a WHERE id < 20000
           """)
   void aLargeQueryStaysWithinTheHeap(String name, String answer, String sql) throws IOException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx" + HEAP_MB + "m",
-                "-XX:+UseG1GC",
-                "-XX:ActiveProcessorCount=3",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-Dslf4j.internal.verbosity=ERROR",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Child.class.getName(),
-                spill.toString(),
-                sql)
-            .redirectErrorStream(true)
-            .start();
-    try {
-      assertThat(new String(process.getInputStream().readAllBytes(), UTF_8).strip())
-          .isEqualTo(answer);
-    } finally {
-      process.destroyForcibly();
-    }
+    assertThat(SmallHeap.outputOf(HEAP_MB, Child.class, spill.toString(), sql)).isEqualTo(answer);
   }
 
   /** Prints the first value of a query, or its SQLSTATE. */

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,12 +49,17 @@ final class ObjectDirectory {
   private final List<NavigableSet<String>> names = new ArrayList<>();
   private final AtomicLongArray hashes = new AtomicLongArray(Placement.MOST_GROUPS);
   private final AtomicIntegerArray counts = new AtomicIntegerArray(Placement.MOST_GROUPS);
+  private final ReadMemory reads = new ReadMemory();
   private final AtomicLong uploads = new AtomicLong();
 
   /** Whatever makes a file shares this, and closing takes it alone. */
   private final ReentrantReadWriteLock making = new ReentrantReadWriteLock();
 
   private boolean closed;
+
+  private interface Reading<T> {
+    T of(Path file) throws IOException;
+  }
 
   private interface Change {
     void run() throws IOException;
@@ -170,8 +176,26 @@ final class ObjectDirectory {
     if (!contains(name)) {
       return null;
     }
+    return reads.<byte @Nullable []>inTurn(
+        offsets.length == 0
+            ? path(name).toFile().length()
+            : Arrays.stream(lengths).asLongStream().sum(),
+        () -> ifSound(name, file -> ObjectFile.read(file, name, offsets, lengths)));
+  }
+
+  private boolean isSound(String name) {
+    return ifSound(
+            name,
+            file -> {
+              ObjectFile.verify(file, name);
+              return true;
+            })
+        != null;
+  }
+
+  private <T> @Nullable T ifSound(String name, Reading<T> reading) {
     try {
-      return ObjectFile.read(path(name), name, offsets, lengths);
+      return reading.of(path(name));
     } catch (NoSuchFileException e) {
       if (forget(name)) {
         markUnfilled();
@@ -237,7 +261,7 @@ final class ObjectDirectory {
   /** Reads every object of a group, and names those that were not sound and are now gone. */
   List<String> scrub(int group, int groups) {
     return inGroup(group, groups).stream()
-        .filter(name -> contains(name) && get(name, new int[0], new int[0]) == null)
+        .filter(name -> contains(name) && !isSound(name))
         .toList();
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One object on disk: a header, then blocks that each end in a checksum, so a short read checks
@@ -25,8 +26,11 @@ final class ObjectFile {
   private static final int BLOCK_BYTES = 4096;
   private static final int STORED_BLOCK_BYTES = BLOCK_BYTES + Integer.BYTES;
 
-  /** The JDK keeps a native buffer for each thread as large as its largest read or write. */
-  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+  /**
+   * An object is read and written this much at a time, so that no thread needs a second copy of it.
+   * The JDK also keeps a native buffer for each thread as large as its largest read or write.
+   */
+  private static final int PIECE_BYTES = 128 * BLOCK_BYTES;
 
   /** The file is not what was written. */
   static final class DamagedException extends IOException {
@@ -39,21 +43,39 @@ final class ObjectFile {
 
   /** Returns once the file's contents are on the disk. */
   static void write(Path path, String name, byte[] contents) throws IOException {
-    ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + storedBytes(contents.length));
+    ByteBuffer out =
+        ByteBuffer.allocate(HEADER_BYTES + storedBytes(Math.min(contents.length, PIECE_BYTES)));
     int seed = seed(name);
     out.putInt(MAGIC).putInt(VERSION).putInt(contents.length);
     out.putInt(checksum(out.array(), 0, out.position(), seed, -1));
-    for (int start = 0; start < contents.length; start += BLOCK_BYTES) {
-      int length = Math.min(BLOCK_BYTES, contents.length - start);
-      out.put(contents, start, length)
-          .putInt(checksum(contents, start, length, seed, start / BLOCK_BYTES));
-    }
     try (FileChannel file =
         FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      for (int done = 0; done < out.capacity(); ) {
-        done += file.write(out.slice(done, Math.min(MAX_TRANSFER_BYTES, out.capacity() - done)));
+      for (int start = 0; start < contents.length; start += BLOCK_BYTES) {
+        int length = Math.min(BLOCK_BYTES, contents.length - start);
+        if (out.remaining() < storedBytes(length)) {
+          drain(out, file);
+        }
+        out.put(contents, start, length)
+            .putInt(checksum(contents, start, length, seed, start / BLOCK_BYTES));
       }
+      drain(out, file);
       file.force(true);
+    }
+  }
+
+  private static void drain(ByteBuffer bytes, FileChannel file) throws IOException {
+    for (bytes.flip(); bytes.hasRemaining(); ) {
+      file.write(bytes);
+    }
+    bytes.clear();
+  }
+
+  /** Checks every block, and keeps none. */
+  static void verify(Path path, String name) throws IOException {
+    try (FileChannel file = open(path)) {
+      int seed = seed(name);
+      int size = readHeader(file, seed, name);
+      readRange(file, seed, size, 0, size, null);
     }
   }
 
@@ -113,7 +135,16 @@ final class ObjectFile {
   }
 
   private static void readRange(
-      FileChannel file, int seed, int size, int offset, int length, ByteBuffer out)
+      FileChannel file, int seed, int size, int offset, int length, @Nullable ByteBuffer out)
+      throws IOException {
+    for (int done = 0, piece; done < length; done += piece) {
+      piece = Math.min(length - done, PIECE_BYTES - (offset + done) % BLOCK_BYTES);
+      readPiece(file, seed, size, offset + done, piece, out);
+    }
+  }
+
+  private static void readPiece(
+      FileChannel file, int seed, int size, int offset, int length, @Nullable ByteBuffer out)
       throws IOException {
     int firstBlock = offset / BLOCK_BYTES;
     int from = firstBlock * BLOCK_BYTES;
@@ -131,8 +162,10 @@ final class ObjectFile {
         throw new DamagedException("the block at " + start + " fails its checksum");
       }
       int skipped = Math.max(0, offset - start);
-      out.put(
-          stored.array(), at + skipped, Math.min(blockLength, offset + length - start) - skipped);
+      if (out != null) {
+        out.put(
+            stored.array(), at + skipped, Math.min(blockLength, offset + length - start) - skipped);
+      }
     }
   }
 
@@ -141,9 +174,7 @@ final class ObjectFile {
     for (int done = 0; done < length; ) {
       int read;
       try {
-        read =
-            file.read(
-                bytes.slice(done, Math.min(MAX_TRANSFER_BYTES, length - done)), position + done);
+        read = file.read(bytes, position + done);
       } catch (ClosedChannelException interrupted) {
         throw interrupted;
       } catch (IOException e) {

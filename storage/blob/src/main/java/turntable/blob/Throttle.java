@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Paces one node's share of repair, so that its disk and network stay free for statements. */
 final class Throttle {
-  /** Each holds one object in memory. */
-  private static final int OBJECTS_AT_ONCE = 4;
+  /** Each holds one object in memory, and a full data file has 24 MB. So one for 128 MB of heap. */
+  private static final int OBJECTS_AT_ONCE =
+      Math.clamp(Math.ceilDiv(Runtime.getRuntime().maxMemory(), 128 << 20), 1, 4);
 
   /** A small object costs a seek or a sync, so it counts as this much. */
   private static final int LEAST_BYTES = 32 << 10;
