@@ -51,6 +51,7 @@ public final class WorkMemory {
   private long state;
   private long values;
   private long scratch;
+  private long pages;
 
   /** The part of the scratch that may still be in use between two batches of a result. */
   private long lastingScratch;
@@ -62,6 +63,7 @@ public final class WorkMemory {
   private long outerScratch;
 
   private @Nullable Map<Maker, Made> valuesByMaker;
+  private @Nullable Map<Object, Long> pagesByReader;
   private @Nullable Habit habit;
   private RecentStarts.@Nullable Start recent;
   private boolean hadTurn;
@@ -397,6 +399,25 @@ public final class WorkMemory {
     state += bytes;
   }
 
+  /**
+   * Says how much one reader of stored rows is about to hold, until it says otherwise or the
+   * statement ends. It may wait, or throw.
+   */
+  public synchronized void holdPages(Object reader, long bytes) {
+    if (pagesByReader == null) {
+      pagesByReader = new HashMap<>();
+    }
+    long more = bytes - pagesByReader.getOrDefault(reader, 0L);
+    if (more > 0) {
+      require(more);
+    }
+    pages += more;
+    pagesByReader.compute(reader, (_, _) -> bytes == 0 ? null : bytes);
+    if (more < 0) {
+      trim();
+    }
+  }
+
   public synchronized void release(long bytes) {
     state -= bytes;
     trim();
@@ -425,6 +446,8 @@ public final class WorkMemory {
     lastingScratch = 0;
     levelScratch = 0;
     valuesByMaker = null;
+    pages = 0;
+    pagesByReader = null;
     habit = null;
     hadTurn = false;
     heavy = false;
@@ -489,7 +512,7 @@ public final class WorkMemory {
   }
 
   private long inUse() {
-    return state + values + scratch + (hadTurn ? turnBytes() / TURNS_PER_WORKING_SET : 0);
+    return state + values + scratch + pages + (hadTurn ? turnBytes() / TURNS_PER_WORKING_SET : 0);
   }
 
   private void takeTurn(boolean halted) {

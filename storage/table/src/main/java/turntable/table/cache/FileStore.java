@@ -65,6 +65,7 @@ public final class FileStore {
   private final LongSupplier stopwatch;
   private final IntSupplier clusterVersion;
   private final Decompressors decompressors = new Decompressors();
+  private final CodingMemory coding = new CodingMemory();
   private final Semaphore backgroundLoads = new Semaphore(BACKGROUND_LOADS);
   private final SecureRandom random = new SecureRandom();
 
@@ -115,6 +116,10 @@ public final class FileStore {
 
   public ForeignFiles foreign() {
     return foreign;
+  }
+
+  public CodingMemory coding() {
+    return coding;
   }
 
   public Decompressors decompressors() {

@@ -223,11 +223,23 @@ public record PackedPage(FileIndex index, int rows, byte[] bytes) {
         : entry(column, entry);
   }
 
+  /** The length of a row's value, in a column whose values vary in length. Otherwise zero. */
+  public int entryBytes(int column, int row) {
+    if (entries(column) == 0) {
+      return 0;
+    }
+    int at = placeOf(column, (int) number(column, row));
+    return Bytes.intAt(bytes, at + Integer.BYTES) - Bytes.intAt(bytes, at);
+  }
+
+  private int placeOf(int column, int entry) {
+    return bitmap(column)
+        + (hasNulls(column) ? PackedColumn.bitmapBytes(rows) : 0)
+        + entry * Integer.BYTES;
+  }
+
   private Object entry(int column, int entry) {
-    int at =
-        bitmap(column)
-            + (hasNulls(column) ? PackedColumn.bitmapBytes(rows) : 0)
-            + entry * Integer.BYTES;
+    int at = placeOf(column, entry);
     int from = Bytes.intAt(bytes, at);
     return index
         .encoding(column)

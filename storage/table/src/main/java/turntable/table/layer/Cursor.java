@@ -17,6 +17,22 @@ public interface Cursor {
    */
   default void lend(Scratch scratch) {}
 
+  /**
+   * A key that no row to come lies below, if the next chunk would be large. It decodes nothing
+   * large. Like {@link #next}, it says that the reader is done with the last chunk.
+   */
+  default Object @Nullable [] floor() {
+    return null;
+  }
+
+  /**
+   * Passes over the row at the {@link #floor}, which has this key, if that saves decoding its page.
+   * Says whether it did.
+   */
+  default boolean drop(Object[] key) {
+    return false;
+  }
+
   default Cursor withoutDeletes() {
     return () -> {
       for (Chunk chunk = next(); chunk != null; chunk = next()) {

@@ -15,6 +15,7 @@ import turntable.lake.LakeFile;
 import turntable.lake.LakeReader;
 import turntable.lake.LakeScan;
 import turntable.net.EagerThreads;
+import turntable.parquet.Host;
 import turntable.parquet.Span;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.ForeignFiles;
@@ -33,6 +34,7 @@ final class ForeignCursor implements Cursor {
   private static final int NEAR_ROWS = 1 << 15;
 
   private final FileStore store;
+  private final Host host;
   private final ForeignWalk walk;
   private final Schema.Field[] fields;
   private final LakeScan wanted;
@@ -46,7 +48,9 @@ final class ForeignCursor implements Cursor {
   private @Nullable LakeReader reader;
   private @Nullable BatchStream scan;
 
-  ForeignCursor(FileStore store, Run run, Projection projection, KeyRanges ranges, Pruner pruner) {
+  ForeignCursor(
+      FileStore store, Run run, Projection projection, KeyRanges ranges, Pruner pruner, Host host) {
+    this.host = host;
     this.store = store;
     this.ranges = ranges;
     walk = new ForeignWalk(store, run, pruner);
@@ -117,7 +121,7 @@ final class ForeignCursor implements Cursor {
               table.columns().values(),
               store.foreign().storeOf(table.stored()),
               store.foreign(),
-              new ScanHost());
+              host);
     }
     return reader;
   }

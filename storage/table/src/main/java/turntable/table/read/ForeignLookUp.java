@@ -78,7 +78,12 @@ record ForeignLookUp(FileStore store, Run run, Projection projection) {
     KeyRange ids =
         new KeyRange(projection.order(), new Object[] {first}, true, new Object[] {last}, true);
     return new ForeignCursor(
-        store, run, projection, KeyRanges.of(ids), Pruner.none(projection.schema()));
+        store,
+        run,
+        projection,
+        KeyRanges.of(ids),
+        Pruner.none(projection.schema()),
+        new ScanHost());
   }
 
   private static long idOf(Chunk chunk, int row) {

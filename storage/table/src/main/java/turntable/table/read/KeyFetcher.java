@@ -43,12 +43,20 @@ public record KeyFetcher(FileStore store, Base base, Contents staged) {
     }
     LayerReader reader = new LayerReader(store, projection, true);
     List<BatchStream> streams = new ArrayList<>(1);
-    for (List<KeyRange> share : shares(points, maxStreams)) {
+    List<List<KeyRange>> shares =
+        shares(
+            points,
+            maxStreams < 2
+                ? 1
+                : ScanMemory.streamsWithRoom(
+                    store.cache(), base.tableId(), projection, maxStreams));
+    for (List<KeyRange> share : shares) {
       KeyRanges part = KeyRanges.of(share);
       streams.add(
           part == null
               ? () -> null
-              : new SnapshotScan(base, staged, reader, part, Pruner.none(projection.schema())));
+              : new SnapshotScan(
+                  base, staged, reader, part, Pruner.none(projection.schema()), shares.size()));
     }
     return streams;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import turntable.parquet.Host;
 import turntable.sql.SqlException;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
@@ -67,16 +68,22 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
 
   /** Each key's newest row, deletes included. */
   public Cursor merge(List<? extends Layer> layers, KeyRange range) {
-    return merge(layers, KeyRanges.of(range), Pruner.none(projection.schema()));
+    return merge(layers, range, new ScanHost());
+  }
+
+  /** As above, with its pages charged to {@code host}. */
+  public Cursor merge(List<? extends Layer> layers, KeyRange range, Host host) {
+    return merge(layers, KeyRanges.of(range), Pruner.none(projection.schema()), true, host);
   }
 
   /** As above, but rows that the pruner rules out may be missing, or come as deletes. */
   Cursor merge(List<? extends Layer> layers, KeyRanges ranges, Pruner pruner) {
-    return merge(layers, ranges, pruner, true);
+    return merge(layers, ranges, pruner, true, new ScanHost());
   }
 
   /** Unless the caller {@code needsKeys}, see {@link Chunk#keysAfter}. */
-  Cursor merge(List<? extends Layer> layers, KeyRanges ranges, Pruner pruner, boolean needsKeys) {
+  Cursor merge(
+      List<? extends Layer> layers, KeyRanges ranges, Pruner pruner, boolean needsKeys, Host host) {
     List<Cursor> cursors = new ArrayList<>(layers.size());
     for (int i = 0; i < layers.size(); i++) {
       switch (requireKey(layers.get(i), projection.schema())) {
@@ -86,8 +93,8 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
             List<? extends Layer> fromHere = layers.subList(i, layers.size());
             cursors.add(
                 run.isForeign()
-                    ? new ForeignCursor(store, run, projection, ranges, pruner)
-                    : new RunCursor(store, fromHere, projection, ranges, pruner, keep));
+                    ? new ForeignCursor(store, run, projection, ranges, pruner, host)
+                    : new RunCursor(store, fromHere, projection, ranges, pruner, keep, host));
           }
         }
       }

@@ -289,8 +289,10 @@ public final class LayeredSnapshot implements Snapshot {
       return List.of(new SnapshotScan(base, staged, reader, ranges, pruner));
     }
     List<BatchStream> streams = new ArrayList<>();
-    for (KeyRange part : cut(ranges.first(), pruner, maxStreams)) {
-      streams.add(new SnapshotScan(base, staged, reader, KeyRanges.of(part), pruner));
+    int withRoom = ScanMemory.streamsWithRoom(store.cache(), tableId(), projection, maxStreams);
+    List<KeyRange> parts = cut(ranges.first(), pruner, withRoom);
+    for (KeyRange part : parts) {
+      streams.add(new SnapshotScan(base, staged, reader, KeyRanges.of(part), pruner, parts.size()));
     }
     return streams;
   }

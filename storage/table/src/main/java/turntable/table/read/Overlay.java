@@ -11,7 +11,8 @@ import turntable.table.layer.Cursor;
 
 /**
  * Lays newer rows over older ones. A chunk that the other side does not reach into passes through
- * untouched.
+ * untouched. A large page is decoded only once the rows before it have been handed on, so layers
+ * that do not overlap hold one such page between them.
  */
 public final class Overlay implements Cursor {
   /** Decides between two rows with one key. */
@@ -26,6 +27,7 @@ public final class Overlay implements Cursor {
     private @Nullable Chunk chunk;
     private int row;
     private boolean ended;
+    private Object @Nullable [] floor;
 
     Side(Cursor cursor) {
       this.cursor = cursor;
@@ -33,6 +35,9 @@ public final class Overlay implements Cursor {
 
     @Nullable Chunk current() {
       if (!ended && (chunk == null || row == chunk.size())) {
+        // The last chunk must be garbage while the next is made.
+        chunk = null;
+        floor = null;
         chunk = cursor.next();
         row = 0;
         ended = chunk == null;
@@ -40,9 +45,43 @@ public final class Overlay implements Cursor {
       return chunk;
     }
 
+    /** Null unless its next rows are large, and have yet to be decoded. */
+    Object @Nullable [] floor() {
+      if (floor == null && !ended && (chunk == null || row == chunk.size())) {
+        chunk = null;
+        floor = cursor.floor();
+      }
+      return floor;
+    }
+
+    /** A key that none of its rows lies below. Null at its end. */
+    Object @Nullable [] least(KeyOrder order) {
+      if (floor() != null) {
+        return floor;
+      }
+      Chunk rows = current();
+      return rows == null ? null : order.key(rows, row);
+    }
+
+    boolean drop(Object[] key, KeyOrder order) {
+      boolean dropped = floor != null && order.compare(floor, key) == 0 && cursor.drop(key);
+      if (dropped) {
+        floor = null;
+      }
+      return dropped;
+    }
+
     Chunk take(int count) {
       row += count;
       return requireNonNull(chunk).slice(row - count, count);
+    }
+
+    /** As {@link #take}, but lets go of the values, which newer pages may have put there. */
+    Chunk cutOff(int count) {
+      Chunk taken = take(count);
+      chunk = row == requireNonNull(chunk).size() ? null : takeRest();
+      row = 0;
+      return taken;
     }
 
     Chunk takeRest() {
@@ -66,8 +105,23 @@ public final class Overlay implements Cursor {
 
   /** Whether the newer rows that are still to come all lie past this key. */
   boolean isClearUpTo(Object[] key) {
-    Chunk over = newer.current();
-    return over == null || order.compare(order.key(over, newer.row), key) > 0;
+    Object[] least = newer.least(order);
+    return least == null || order.compare(least, key) > 0;
+  }
+
+  @Override
+  public Object @Nullable [] floor() {
+    if (older.floor() == null && newer.floor() == null) {
+      return null;
+    }
+    Object[] under = older.least(order);
+    Object[] over = newer.least(order);
+    return over == null || (under != null && order.compare(under, over) < 0) ? under : over;
+  }
+
+  @Override
+  public boolean drop(Object[] key) {
+    return older.drop(key, order) || newer.drop(key, order);
   }
 
   /** The older side is asked for a chunk only once all of its last has been handed on. */
@@ -79,6 +133,10 @@ public final class Overlay implements Cursor {
   @Override
   public @Nullable Chunk next() {
     while (true) {
+      Chunk early = beforeLargePage();
+      if (early != null) {
+        return early;
+      }
       Chunk under = older.current();
       Chunk over = newer.current();
       if (under == null) {
@@ -94,6 +152,38 @@ public final class Overlay implements Cursor {
       }
       if (!overwrite(under, over)) {
         return interleave(under, over);
+      }
+    }
+  }
+
+  /** The rows of one side that come before the other's large page, if there are any. */
+  private @Nullable Chunk beforeLargePage() {
+    while (true) {
+      Object[] under = older.floor();
+      Object[] over = newer.floor();
+      if (under == null && over == null) {
+        return null;
+      }
+      boolean olderWaits = over == null || (under != null && order.compare(under, over) >= 0);
+      Side ahead = olderWaits ? newer : older;
+      Object[] limit = requireNonNull(olderWaits ? under : over);
+      Chunk chunk = ahead.current();
+      if (chunk == null) {
+        return null;
+      }
+      if (chunk.keysAfter() != null) {
+        return ahead.takeRest();
+      }
+      int end =
+          KeyOrder.countWhileNear(
+              ahead.row, chunk.size(), row -> order.compare(order.key(chunk, row), limit) < 0);
+      if (end > ahead.row) {
+        return ahead.cutOff(end - ahead.row);
+      }
+      if (!olderWaits
+          || !tie.equals(Tie.NEWER_WINS)
+          || !older.drop(order.key(chunk, newer.row), order)) {
+        return null;
       }
     }
   }

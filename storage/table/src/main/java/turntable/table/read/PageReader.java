@@ -14,8 +14,10 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Scratch;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
+import turntable.parquet.Holding;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.PackedColumn;
 import turntable.table.cache.PackedPage;
@@ -27,16 +29,34 @@ import turntable.table.format.PageDecoder;
 import turntable.table.format.Schema;
 import turntable.table.layer.Chunk;
 
-/** Reads some columns of one data file, page by page, for one thread. */
+/**
+ * Reads some columns of one data file, page by page, for one thread. What it fetches and the chunks
+ * that it makes are charged beforehand.
+ */
 public final class PageReader {
   /** Reading ahead stops at this many bytes a request. */
   private static final int MAX_FETCH_BYTES = 2 << 20;
+
+  /** Only rows that are far larger than their neighbours, or than a page, make a page this long. */
+  private static final int LARGE_PAGE_BYTES = 2 << 20;
+
+  /** A merge holds a page of each layer, but none of this size before its rows are due. */
+  private static final int PUT_OFF_PAGE_BYTES = 256 << 10;
+
+  /** Nor one with such rows, a thousand of which might otherwise gather in one chunk. */
+  private static final int PUT_OFF_ROW_BYTES = 4 << 10;
+
+  /** Each step of decoding copies the page, and leaves the copy before it as garbage. */
+  private static final int COPIES_OF_A_PAGE = 2;
 
   /**
    * Stored bytes: for each of the reader's columns that has a start, its pages from {@code first}
    * to {@code end}.
    */
   private record Fetched(byte[] bytes, int[] starts, int first, int end) {}
+
+  /** The listed rows, or without a list those from {@code first} on. */
+  private record Picked(int first, int @Nullable [] picks, int count) {}
 
   /** Which of the projection's columns a read needs. */
   enum Need {
@@ -61,6 +81,7 @@ public final class PageReader {
 
   private @Nullable Fetched fetched;
   private Scratch scratch = Scratch.NONE;
+  private @Nullable Holding memory;
 
   /** Unless {@code keep}, decoded pages stay out of the cache. */
   public PageReader(DataFile file, Projection projection, boolean keep) {
@@ -88,12 +109,67 @@ public final class PageReader {
     return this;
   }
 
+  /** Has this hold its fetched bytes and its last chunk. */
+  PageReader chargedTo(Holding holding) {
+    memory = holding;
+    return this;
+  }
+
   /** Reads from a whole file's bytes, and never from the store. */
   public PageReader over(byte[] contents) {
+    fetched = whole(contents);
+    return this;
+  }
+
+  private Fetched whole(byte[] contents) {
     int[] starts = new int[columns.length];
     Arrays.setAll(starts, i -> columns[i] < 0 ? -1 : start(columns[i], 0));
-    fetched = new Fetched(contents, starts, 0, index.pages());
-    return this;
+    return new Fetched(contents, starts, 0, index.pages());
+  }
+
+  int fetchedBytes() {
+    return fetched == null ? 0 : fetched.bytes.length;
+  }
+
+  boolean isLarge(int page) {
+    return decodedBytes(page, Need.ALL) > LARGE_PAGE_BYTES;
+  }
+
+  boolean isWorthPuttingOff(int page) {
+    return decodedBytes(page, Need.ALL)
+        > Math.min(PUT_OFF_PAGE_BYTES, PUT_OFF_ROW_BYTES * index.rowsIn(page));
+  }
+
+  /** About what a chunk of the whole page takes. */
+  private long decodedBytes(int page, Need need) {
+    long bytes = 0;
+    int least = Long.BYTES * index.rowsIn(page);
+    for (int i = 0; i < fields.length; i++) {
+      if (columns[i] >= 0 && needs(need, i)) {
+        bytes += Math.max(least, index.rawLengths()[index.slot(columns[i], page)]);
+      }
+    }
+    return bytes;
+  }
+
+  /** The most that the stored bytes will take once this page has been loaded. */
+  private long storedBytes(int page, Need need, int aheadTo) {
+    long own = 0;
+    long ahead = 0;
+    for (int i = 0; i < columns.length; i++) {
+      if (columns[i] >= 0 && needs(need, i)) {
+        own += span(columns[i], page, page);
+        ahead += span(columns[i], page, Math.max(page, aheadTo - 1));
+      }
+    }
+    return Math.max(Math.max(own, fetchedBytes()), Math.min(ahead, MAX_FETCH_BYTES));
+  }
+
+  private void hold(long bytes) {
+    if (memory == null) {
+      memory = new Holding(new ScanHost());
+    }
+    memory.resize(bytes);
   }
 
   /**
@@ -102,11 +178,34 @@ public final class PageReader {
    */
   @Nullable Chunk find(Object[] key, boolean likely) {
     int page = file.pageOf(key, order);
+    if (isLarge(page)) {
+      return findInLarge(key, page);
+    }
     PackedPage known = cached(page);
     Need first = likely && !isComplete(known, Need.KEY) ? Need.ALL : Need.KEY;
     PackedPage keys = load(known, first, page, page + 1);
     int row = rowOf(keys, key);
     return row < 0 ? null : chunk(load(keys, Need.ALL, page, page + 1), Need.ALL, row, null, 1);
+  }
+
+  private @Nullable Chunk findInLarge(Object[] key, int page) {
+    int row = rowOf(load(cached(page), Need.KEY, page, page + 1), key);
+    if (row < 0) {
+      return null;
+    }
+    // No page is in hand during the wait for memory, as the cache might let go of it.
+    WorkMemory.expect(bytesToRead(page, row));
+    return chunk(load(cached(page), Need.ALL, page, page + 1), Need.ALL, row, null, 1);
+  }
+
+  /** A small row costs little once its large page is in the cache. */
+  private long bytesToRead(int page, int row) {
+    PackedPage known = cached(page);
+    return isComplete(known, Need.ALL)
+        ? Arrays.stream(columns)
+            .mapToLong(column -> column < 0 ? 0 : known.entryBytes(column, row))
+            .sum()
+        : COPIES_OF_A_PAGE * decodedBytes(page, Need.ALL);
   }
 
   /** The row with each of these keys, all of which would be in this page. */
@@ -139,9 +238,28 @@ public final class PageReader {
   }
 
   @Nullable Chunk read(int page, Need need, @Nullable KeyRanges ranges, int aheadTo) {
-    PackedPage packed = load(cached(page), need, page, aheadTo);
+    long bytes = decodedBytes(page, need);
+    boolean large = bytes > LARGE_PAGE_BYTES;
+    if (large) {
+      hold(fetchedBytes());
+    }
+    PackedPage known = large ? null : cached(page);
+    if (known == null || !isComplete(known, need)) {
+      hold(storedBytes(page, need, aheadTo) + COPIES_OF_A_PAGE * bytes);
+    }
+    PackedPage packed = load(known == null ? cached(page) : known, need, page, aheadTo);
+    Picked rows = pick(packed, ranges);
+    hold(fetchedBytes() + (large ? COPIES_OF_A_PAGE * bytes : bytes * rows.count / packed.rows()));
+    Chunk chunk = rows.count == 0 ? null : chunk(packed, need, rows.first, rows.picks, rows.count);
+    if (large) {
+      hold(fetchedBytes() + bytes);
+    }
+    return chunk;
+  }
+
+  private Picked pick(PackedPage packed, @Nullable KeyRanges ranges) {
     if (ranges == null) {
-      return chunk(packed, need, 0, null, packed.rows());
+      return new Picked(0, null, packed.rows());
     }
     IntArrayList picks = new IntArrayList();
     int end = 0;
@@ -154,13 +272,13 @@ public final class PageReader {
           KeyOrder.countWhileNear(
               start, packed.rows(), row -> !range.isAbove(compare(packed, row, range.high())));
       if (picks.isEmpty() && end > start && (left.isOneRange() || end == packed.rows())) {
-        return chunk(packed, need, start, null, end - start);
+        return new Picked(start, null, end - start);
       }
       for (int row = start; row < end; row++) {
         picks.add(row);
       }
     }
-    return picks.isEmpty() ? null : chunk(packed, need, 0, picks.elements(), picks.size());
+    return new Picked(0, picks.elements(), picks.size());
   }
 
   /** Brings a page into the cache, and returns its size there. */
@@ -255,7 +373,13 @@ public final class PageReader {
         place,
         () -> Optional.of(latest.get()).filter(packed -> isComplete(packed, need)),
         () -> {
-          PackedPage grown = decode(keep ? latest.get() : known, need, page, aheadTo);
+          PackedPage grown =
+              file.store()
+                  .coding()
+                  .during(
+                      storedBytes(page, need, aheadTo)
+                          + COPIES_OF_A_PAGE * decodedBytes(page, need),
+                      () -> decode(keep ? latest.get() : known, need, page, aheadTo));
           if (keep) {
             cache.fill(place, grown.bytes(), grown.bytes().length);
           }
@@ -285,12 +409,15 @@ public final class PageReader {
         || Arrays.stream(missing).anyMatch(i -> held.starts[i] < 0)) {
       byte[] whole = file.contents();
       if (whole != null) {
-        over(whole);
-      } else {
-        fetch(withHeld(missing, page), page, aheadTo);
+        // It is the cache's, and must be free to go.
+        return whole(whole);
       }
+      Fetched fresh = fetch(withHeld(missing, page), page, aheadTo);
+      // A page this large is never fetched with another.
+      fetched = fresh.bytes.length > MAX_FETCH_BYTES ? null : fresh;
+      return fresh;
     }
-    return requireNonNull(fetched);
+    return held;
   }
 
   /** Pages that need different columns would otherwise fetch what lies ahead again and again. */
@@ -303,7 +430,7 @@ public final class PageReader {
             .toArray();
   }
 
-  private void fetch(int[] missing, int page, int aheadTo) {
+  private Fetched fetch(int[] missing, int page, int aheadTo) {
     int end =
         KeyOrder.countWhile(
             page + 1,
@@ -320,7 +447,7 @@ public final class PageReader {
       lengths[k] = span(columns[missing[k]], page, end - 1);
       starts[missing[k]] = at;
     }
-    fetched = new Fetched(file.store().get(file.name(), offsets, lengths), starts, page, end);
+    return new Fetched(file.store().get(file.name(), offsets, lengths), starts, page, end);
   }
 
   private int start(int column, int page) {

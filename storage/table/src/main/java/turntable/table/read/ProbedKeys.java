@@ -174,6 +174,10 @@ final class ProbedKeys {
     for (int start = 0, end; start < pages.length && bytes.get() < MAX_BYTES; start = end) {
       int page = pages[start];
       end = KeyOrder.countWhileNear(start, pages.length, i -> pages[i] == page);
+      if (reader.isLarge(page)) {
+        // Its rows are looked up singly, by a thread that charges them to its statement.
+        continue;
+      }
       List<Object[]> keys = stretch.keys().subList(start, end);
       List<Optional<Chunk>> rows = reader.findAll(page, keys, pages[pages.length - 1] + 1);
       for (int i = 0; i < keys.size(); i++) {

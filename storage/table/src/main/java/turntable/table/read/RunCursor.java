@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Scratch;
+import turntable.parquet.Holding;
+import turntable.parquet.Host;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
 import turntable.table.format.FileIndex;
@@ -36,6 +38,7 @@ final class RunCursor implements Cursor {
   private final Projection projection;
   private final Pruner pruner;
   private final boolean keep;
+  private final Holding memory;
 
   /** Of the older layers, and of those with this run. Null if this run may be pruned freely. */
   private final @Nullable WantedKeys below;
@@ -62,7 +65,9 @@ final class RunCursor implements Cursor {
       Projection projection,
       KeyRanges ranges,
       Pruner pruner,
-      boolean keep) {
+      boolean keep,
+      Host host) {
+    memory = new Holding(host);
     this.store = store;
     this.run = (Run) layers.getFirst();
     boolean hides = layers.size() > 1 && !pruner.restrictions().isEmpty();
@@ -86,22 +91,44 @@ final class RunCursor implements Cursor {
 
   @Override
   public @Nullable Chunk next() {
-    while (ranges != null) {
-      if (file == null) {
-        Segment segment = nextFile(ranges.hull());
-        ranges =
-            segment == null ? null : ranges.from(projection.order().key(segment.firstKey()), true);
-        if (segment != null && ranges != null && ranges.first().overlaps(segment)) {
-          open(segment, ranges);
-        }
-      } else {
-        Chunk chunk = file.readPage(ranges);
-        if (chunk != null) {
-          return chunk;
-        }
+    for (OpenFile open; (open = reachPage()) != null; ) {
+      Chunk chunk = open.readPage(requireNonNull(ranges));
+      if (chunk != null) {
+        return chunk;
       }
     }
+    memory.resize(0);
     return null;
+  }
+
+  @Override
+  public Object @Nullable [] floor() {
+    OpenFile open = reachPage();
+    memory.resize(open == null ? 0 : open.reader.fetchedBytes());
+    return open != null && open.reader.isWorthPuttingOff(open.page)
+        ? open.data.index().firstKey(open.page, projection.order())
+        : null;
+  }
+
+  @Override
+  public boolean drop(Object[] key) {
+    return requireNonNull(file).drop(requireNonNull(ranges), key);
+  }
+
+  /** The file with the next page to read, or null at the end. */
+  private @Nullable OpenFile reachPage() {
+    while (ranges != null && file == null) {
+      Segment segment = nextFile(ranges.hull());
+      ranges =
+          segment == null ? null : ranges.from(projection.order().key(segment.firstKey()), true);
+      if (segment != null && ranges != null && ranges.first().overlaps(segment)) {
+        open(segment, ranges);
+      }
+    }
+    if (ranges == null) {
+      file = null;
+    }
+    return file;
   }
 
   private @Nullable Segment nextFile(KeyRange rest) {
@@ -157,7 +184,7 @@ final class RunCursor implements Cursor {
       this.lastKey = lastKey;
       this.mayMatch = mayMatch;
       data = store.open(segment);
-      reader = new PageReader(data, projection, keep).into(scratch);
+      reader = new PageReader(data, projection, keep).into(scratch).chargedTo(memory);
       endPage = data.endPage(wanted.hull());
       page = data.firstPage(wanted.first(), 0);
     }
@@ -186,14 +213,28 @@ final class RunCursor implements Cursor {
           chunk = new Chunk(requireNonNull(chunk).rows(), null, wanted.first().from(limit, !last));
         }
       }
-      ranges = wanted.from(limit, !last);
+      moveOn(wanted.from(limit, !last), chunk != null);
+      return chunk;
+    }
+
+    /** Passes over the current page if it has only the row with this key. */
+    boolean drop(KeyRanges wanted, Object[] key) {
+      boolean alone = data.index().rowsIn(page) == 1;
+      if (alone) {
+        moveOn(wanted.from(key, false), false);
+      }
+      return alone;
+    }
+
+    private void moveOn(@Nullable KeyRanges rest, boolean wasRead) {
+      boolean last = page == data.index().pages() - 1;
+      ranges = rest;
       int following = last || ranges == null ? page + 1 : data.firstPage(ranges.first(), page + 1);
-      pagesInARow = chunk != null && following == page + 1 ? pagesInARow + 1 : 0;
+      pagesInARow = wasRead && following == page + 1 ? pagesInARow + 1 : 0;
       page = following;
       if (last || (ranges != null && ranges.first().isBelow(lastKey))) {
         file = null;
       }
-      return chunk;
     }
   }
 }

@@ -27,6 +27,7 @@ final class SnapshotScan implements BatchStream {
   private final LayerReader reader;
   private final KeyRanges ranges;
   private final Pruner pruner;
+  private final ScanMemory memory;
 
   /** What has yet to be returned; null if nothing is left. */
   private @Nullable KeyRanges rest;
@@ -37,6 +38,18 @@ final class SnapshotScan implements BatchStream {
   private @Nullable Contents cursorContents;
 
   SnapshotScan(Base base, Contents staged, LayerReader reader, KeyRanges ranges, Pruner pruner) {
+    this(base, staged, reader, ranges, pruner, 1);
+  }
+
+  /** One of {@code streams} that may be read side by side. */
+  SnapshotScan(
+      Base base,
+      Contents staged,
+      LayerReader reader,
+      KeyRanges ranges,
+      Pruner pruner,
+      int streams) {
+    memory = new ScanMemory(reader.store().cache(), base.tableId(), reader.projection(), streams);
     this.base = base;
     this.staged = staged;
     this.reader = reader;
@@ -83,10 +96,11 @@ final class SnapshotScan implements BatchStream {
   @SuppressWarnings("ReferenceEquality") // Contents are replaced whole, and comparing them is dear.
   private @Nullable Chunk advance(Contents contents) {
     if (cursorContents != contents) {
+      dropCursor();
       Cursor merged =
           rest == null
               ? Cursor.EMPTY
-              : reader.merge(staged.over(contents), rest, pruner, !ranges.isOneRange());
+              : reader.merge(staged.over(contents), rest, pruner, !ranges.isOneRange(), memory);
       merged.lend(scratch);
       cursor = merged.withoutDeletes();
     }
@@ -96,12 +110,23 @@ final class SnapshotScan implements BatchStream {
     cursorContents = contents;
     if (chunk == null) {
       ended = true;
-      cursor = Cursor.EMPTY;
+      dropCursor();
       scratch.giveBack();
     } else {
       rest = after(chunk);
     }
     return chunk;
+  }
+
+  @Override
+  public void close() {
+    ended = true;
+    dropCursor();
+  }
+
+  private void dropCursor() {
+    cursor = Cursor.EMPTY;
+    memory.release();
   }
 
   private @Nullable KeyRanges after(Chunk chunk) {

@@ -1,10 +1,13 @@
 package turntable.table.write;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.parquet.Host;
 import turntable.sql.memory.MemoryAccount;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
@@ -28,6 +31,9 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
 
   /** A run or file this small is cheaper to rewrite than to keep apart. */
   static final int TINY_ROWS = 8192;
+
+  /** Unless it has more bytes than this, or each flush would rewrite a table of large rows. */
+  private static final long TINY_BYTES = 4 << 20;
 
   private static final long GUESSED_ROW_BYTES = 200;
   private static final int COPIES_OF_A_FILE = 4;
@@ -71,24 +77,42 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
    * or none.
    */
   public List<Run> merge(List<? extends Layer> layers, boolean oldest) {
-    Run merged;
-    try (LotMemory lots = new LotMemory()) {
-      merged = mergeRows(layers, oldest, lots);
-    }
+    Run merged = mergeInSteps(layers, oldest);
     return merged == null
         ? List.of()
         : List.of(
             new IndexBuilder(store, tableId, position, schema).completeMerged(merged, layers));
   }
 
-  private @Nullable Run mergeRows(List<? extends Layer> layers, boolean oldest, LotMemory lots) {
+  /** Layers whose pages do not fit side by side are merged in halves. Clean-up takes those. */
+  private @Nullable Run mergeInSteps(List<? extends Layer> layers, boolean oldest) {
+    try (LotMemory lots = new LotMemory();
+        MergeMemory pages = new MergeMemory(store.coding().wideMerges(), layers.size() > 2)) {
+      return mergeRows(layers, oldest, lots, pages);
+    } catch (MergeMemory.TooWideException _) {
+      int half = layers.size() / 2;
+      return mergeInSteps(
+          Stream.concat(
+                  asOne(layers.subList(0, half), false),
+                  asOne(layers.subList(half, layers.size()), oldest))
+              .toList(),
+          oldest);
+    }
+  }
+
+  private Stream<Layer> asOne(List<? extends Layer> layers, boolean oldest) {
+    return Stream.ofNullable(layers.size() == 1 ? layers.getFirst() : mergeInSteps(layers, oldest));
+  }
+
+  private @Nullable Run mergeRows(
+      List<? extends Layer> layers, boolean oldest, LotMemory lots, Host pages) {
     Projection projection = Projection.all(schema);
     LayerReader reader = new LayerReader(store, projection, false);
     RunWriter writer = new RunWriter(store, tableId, position, projection);
     writer.keepInCache();
     Consumer<KeyRange> rewrite =
         range -> {
-          Cursor rows = reader.merge(layers, range);
+          Cursor rows = reader.merge(layers, range, pages);
           (oldest ? rows.withoutDeletes() : rows).forEach(chunk -> lots.add(writer, chunk));
         };
     KeyRange rest = KeyRange.all(schema.order());
@@ -100,6 +124,12 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
     }
     rewrite.accept(rest);
     return writer.finish();
+  }
+
+  private boolean isTiny(Segment file) {
+    return file.rows() <= TINY_ROWS
+        && file.bytes() <= TINY_BYTES
+        && Arrays.stream(store.open(file).index().rawLengths()).asLongStream().sum() <= TINY_BYTES;
   }
 
   /** The files, in key order, among whose keys no other layer has one. */
@@ -115,7 +145,7 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
             run.root(),
             segment -> {
               if (segment.isData()
-                  && segment.rows() > TINY_ROWS
+                  && !isTiny(segment)
                   && !(oldest && segment.deletes() > 0)
                   && keys.merge(others, KeyRange.of(schema.order(), segment)).next() == null) {
                 untouched.add(segment);

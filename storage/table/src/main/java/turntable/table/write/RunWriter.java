@@ -35,6 +35,9 @@ public final class RunWriter {
   /** The most heap that one file's rows may take. */
   static final long FILE_BYTES = 24 << 20;
 
+  /** A page is laid out, compressed and added to the file, which is then cut to size. */
+  private static final int COPIES_TO_ENCODE = 4;
+
   private static final int MAX_FILES_UNDER_WAY = 2;
 
   /** A huge run displaces no more than one part in this many of the cache. */
@@ -64,7 +67,10 @@ public final class RunWriter {
 
   /** The chunk must not change afterwards. */
   public void add(Chunk chunk) {
-    long bytes = Batches.bytes(chunk.rows());
+    add(chunk, Batches.bytes(chunk.rows()));
+  }
+
+  void add(Chunk chunk, long bytes) {
     if (pendingRows + chunk.size() > FILE_ROWS || pendingBytes + bytes > FILE_BYTES) {
       startFile(Thread::startVirtualThread);
     }
@@ -77,9 +83,12 @@ public final class RunWriter {
     return pendingBytes;
   }
 
-  /** Ends the file here, and returns once no rows are left in memory. */
+  /**
+   * For rows that nobody has found room to encode. Ends the file here, in its turn, and returns
+   * once no rows are left in memory.
+   */
   void flush() {
-    startFile(Runnable::run);
+    startFile(Runnable::run, COPIES_TO_ENCODE * pendingBytes);
     files
         .subList(Math.max(0, files.size() - MAX_FILES_UNDER_WAY), files.size())
         .forEach(Transport::await);
@@ -92,6 +101,10 @@ public final class RunWriter {
   }
 
   private void startFile(Executor executor) {
+    startFile(executor, 0);
+  }
+
+  private void startFile(Executor executor, long unchargedBytes) {
     if (pending.isEmpty()) {
       return;
     }
@@ -99,16 +112,22 @@ public final class RunWriter {
       Transport.await(files.get(files.size() - MAX_FILES_UNDER_WAY));
     }
     List<Chunk> chunks = List.copyOf(pending);
-    files.add(CompletableFuture.supplyAsync(() -> writeFile(chunks), executor));
+    files.add(CompletableFuture.supplyAsync(() -> writeFile(chunks, unchargedBytes), executor));
     pending.clear();
     pendingRows = 0;
     pendingBytes = 0;
   }
 
-  private Segment writeFile(List<Chunk> chunks) {
+  private Segment writeFile(List<Chunk> chunks, long unchargedBytes) {
+    FileName name = store.newName(tableId, position, FileName.Kind.PARQUET);
     ParquetWriter.Written file =
-        new ParquetWriter(projection, ChunkBuilder.concat(projection, chunks))
-            .write(store.newName(tableId, position, FileName.Kind.PARQUET));
+        store
+            .coding()
+            .during(
+                unchargedBytes,
+                () ->
+                    new ParquetWriter(projection, ChunkBuilder.concat(projection, chunks))
+                        .write(name));
     store.put(file, bytesToKeep.addAndGet(-file.contents().length) >= 0);
     return file.segment();
   }

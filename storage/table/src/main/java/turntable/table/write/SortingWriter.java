@@ -41,6 +41,7 @@ import turntable.table.layer.Run;
 import turntable.table.read.KeyRange;
 import turntable.table.read.LayerReader;
 import turntable.table.read.Projection;
+import turntable.table.read.ScanHost;
 
 /**
  * Sorts a file's worth of rows at a time. While each lot follows the last, they go straight into
@@ -112,26 +113,36 @@ public final class SortingWriter implements ChangeWriter {
 
   private void collect(Batch rows, boolean deleted) {
     for (int start = 0; start < rows.size(); start += Batches.ROWS) {
-      Batch part =
-          projection.input(Batches.slice(rows, start, Math.min(Batches.ROWS, rows.size() - start)));
-      long bytes = Batches.bytes(part);
-      if (buffer.size() > 0
-          && (buffer.size() + part.size() > RunWriter.FILE_ROWS
-              || bufferBytes + bytes > RunWriter.FILE_BYTES)) {
-        int expectedRows = buffer.size();
-        spill();
-        buffer = new ChunkBuilder(projection, expectedRows);
-      }
-      for (int i = 0; i < part.columns().length; i++) {
-        buffer.column(i).append(part.columns()[i], 0, part.size());
-      }
-      buffer.endRows(part.size(), deleted);
-      bufferBytes += bytes;
-      if (!lots.hasRoomFor(bufferBytes)) {
-        spill();
-        buffer = new ChunkBuilder(projection, 0);
-        lots.giveUp(run);
-      }
+      collectPart(
+          projection.input(Batches.slice(rows, start, Math.min(Batches.ROWS, rows.size() - start))),
+          deleted);
+    }
+  }
+
+  private void collectPart(Batch part, boolean deleted) {
+    long bytes = Batches.bytes(part);
+    if (bytes > LotMemory.MAX_PART_BYTES && part.size() > 1) {
+      int half = part.size() / 2;
+      collectPart(Batches.slice(part, 0, half), deleted);
+      collectPart(Batches.slice(part, half, part.size() - half), deleted);
+      return;
+    }
+    if (buffer.size() > 0
+        && (buffer.size() + part.size() > RunWriter.FILE_ROWS
+            || bufferBytes + bytes > RunWriter.FILE_BYTES)) {
+      int expectedRows = buffer.size();
+      spill();
+      buffer = new ChunkBuilder(projection, expectedRows);
+    }
+    for (int i = 0; i < part.columns().length; i++) {
+      buffer.column(i).append(part.columns()[i], 0, part.size());
+    }
+    buffer.endRows(part.size(), deleted);
+    bufferBytes += bytes;
+    if (!lots.hasRoomFor(bufferBytes)) {
+      spill();
+      buffer = new ChunkBuilder(projection, 0);
+      lots.giveUp(run);
     }
   }
 
@@ -257,11 +268,14 @@ public final class SortingWriter implements ChangeWriter {
     LayerReader reader = new LayerReader(store, projection, false);
     try (Charge pages = MemoryAccount.ofHeap().open("the runs being merged")) {
       List<Cursor> cursors = new ArrayList<>();
+      // The statement pays for what the pages take beyond this charge.
+      ScanHost excess = new ScanHost();
       while (cursors.size() < MAX_MERGE_WIDTH
           && !finished.isEmpty()
           && (pages.addOrSpill(BYTES_PER_MERGED_RUN) || cursors.size() < MIN_MERGE_WIDTH)) {
-        cursors.add(reader.merge(List.of(finished.remove()), KeyRange.all(order)));
+        cursors.add(reader.merge(List.of(finished.remove()), KeyRange.all(order), excess));
       }
+      excess.reserve(-pages.bytes());
       reader.overlay(cursors, this::secondWins).forEach(chunk -> lots.add(run, chunk));
       endRun();
     }
