@@ -38,7 +38,7 @@ final class DescriptionMemory {
       if (held > largeBytes) {
         throw new SqlException(
             SqlState.OUT_OF_MEMORY,
-            "the table has too many files for a heap of %d MB; raise the controller's memory_mb"
+            "the table has too many files or snapshots for a heap of %d MB; raise the controller's memory_mb"
                 .formatted(largeBytes >> 19));
       }
       if (held > SMALL_BYTES && !hasTurn) {

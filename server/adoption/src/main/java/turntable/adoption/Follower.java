@@ -220,17 +220,25 @@ public final class Follower implements AutoCloseable {
     }
   }
 
+  /** What a look has found, without the metadata, which must not outlast its share of memory. */
+  private record Seen(long state, @Nullable String trouble) {
+    static Seen of(SourceState source, Adoption.@Nullable Taken taken) {
+      return new Seen(
+          source.origin().state(), taken == null ? source.doubt() : alarm(taken, source));
+    }
+  }
+
   private void lookAndReport(Watch watch) {
     long start = System.nanoTime();
     ShownSnapshots.Known shown = null;
-    SourceState source = null;
+    Seen source = null;
     try {
       Adoption adoption = watch.adoption;
       Adoption.Taken taken = adoption.taken();
       shown = taken == null ? snapshots.now(watch.item.id()) : null;
-      source = cluster.memory.during(host -> cluster.sources.look(adoption, host));
+      source = cluster.memory.during(host -> Seen.of(cluster.sources.look(adoption, host), taken));
       long looked = System.nanoTime();
-      String error = taken == null ? follow(watch, shown, source) : alarm(taken, source);
+      String error = taken == null ? follow(watch, shown, source) : source.trouble();
       noteStuck(watch, shown, error);
       // The next look may well take as long.
       watch.watchedUntil = Deadline.after(Adoption.UNWATCHED_LIMIT.plusNanos(looked - start));
@@ -269,10 +277,9 @@ public final class Follower implements AutoCloseable {
                 shown, reason, before == null ? Deadline.after(PATIENCE) : before.refusedFrom());
   }
 
-  private @Nullable String follow(
-      Watch watch, ShownSnapshots.@Nullable Known shown, SourceState source) {
-    if (shown != null && Long.valueOf(source.origin().state()).equals(shown.state())) {
-      return source.doubt();
+  private @Nullable String follow(Watch watch, ShownSnapshots.@Nullable Known shown, Seen source) {
+    if (shown != null && Long.valueOf(source.state()).equals(shown.state())) {
+      return source.trouble();
     }
     Optional<CatchUp.Reached> reached = new CatchUp(cluster, false).run(watch.item.id());
     reached.map(CatchUp.Reached::before).ifPresent(snapshots::note);

@@ -37,6 +37,7 @@ import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import turntable.controlapi.Lakes;
+import turntable.parquet.Host;
 
 /** An Iceberg REST catalog, through Iceberg's own client. It gives only metadata, and no keys. */
 final class RestCatalog implements AutoCloseable {
@@ -66,7 +67,12 @@ final class RestCatalog implements AutoCloseable {
     // The server may override any setting, but chooses neither the address nor how files are read.
     client =
         new RESTSessionCatalog(
-            _ -> HTTPClient.builder(CLIENT).uri(url).build(), (_, _) -> new InMemoryFileIO());
+            _ ->
+                HTTPClient.builder(CLIENT)
+                    .uri(url)
+                    .withObjectMapper(ChargedAnswers.mapper())
+                    .build(),
+            (_, _) -> new InMemoryFileIO());
     try {
       client.initialize("lake", settings);
     } catch (RuntimeException e) {
@@ -111,8 +117,8 @@ final class RestCatalog implements AutoCloseable {
         .flatMap(List::stream);
   }
 
-  TableMetadata load(List<String> path) {
-    return operations(path).current();
+  TableMetadata load(List<String> path, Host host) {
+    return ChargedAnswers.to(host, () -> operations(path).current());
   }
 
   /**

@@ -39,7 +39,8 @@ final class Sources implements AutoCloseable {
     String location = adoption.path().getFirst();
     return switch (adoption.kind()) {
       case CATALOG ->
-          iceberg(adoption, ask(adoption.lake(), catalog -> catalog.load(adoption.path())), null);
+          iceberg(
+              adoption, ask(adoption.lake(), catalog -> catalog.load(adoption.path(), host)), null);
       case METADATA_FILE -> {
         String folder = TableFolder.around(location);
         ForeignStore store = storeOfMetadata(adoption);

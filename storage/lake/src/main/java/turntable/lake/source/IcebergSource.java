@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ManifestFile;
@@ -25,6 +30,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
@@ -42,6 +48,7 @@ import turntable.lake.LakeSnapshot;
 import turntable.lake.PackedFacts;
 import turntable.lake.source.IcebergPlan.Listed;
 import turntable.parquet.Field;
+import turntable.parquet.Holding;
 import turntable.parquet.Host;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -98,7 +105,27 @@ public final class IcebergSource {
 
   public static TableMetadata metadataIn(String location, ForeignStore store, Host host) {
     MetadataFiles files = new MetadataFiles(store, host);
-    return parsing(location, () -> TableMetadataParser.read(files, location));
+    Holding memory = new Holding(host);
+    try {
+      return parsing(
+          location, () -> TableMetadataParser.read(charged(files.newInputFile(location), memory)));
+    } finally {
+      memory.resize(0);
+    }
+  }
+
+  /** The length of a compressed text is known only once it has been read. */
+  private static InputFile charged(InputFile file, Host host) {
+    boolean compressed =
+        TableMetadataParser.Codec.fromFileName(file.location()) == TableMetadataParser.Codec.GZIP;
+    try (InputStream text =
+        new ChargedJson(
+            compressed ? new GZIPInputStream(file.newStream()) : file.newStream(), host)) {
+      text.transferTo(OutputStream.nullOutputStream());
+      return file;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The library wraps our errors, and has many kinds of its own for what it cannot read. */

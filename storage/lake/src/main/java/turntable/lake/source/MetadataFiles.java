@@ -45,6 +45,9 @@ record MetadataFiles(ForeignStore store, Host host) implements FileIO {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a metadata file may have " + (MAX_BYTES >> 20) + " MB");
     }
+    // Nothing tells when the library is done with it, so this only makes sure that it has room.
+    host.reserve(entry.size());
+    host.reserve(-entry.size());
     byte[] bytes = new byte[(int) entry.size()];
     store.read(entry, 0, bytes, 0, bytes.length);
     if (location.endsWith(".avro") && !isWholeAvro(bytes)) {
