@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.BatchStream;
@@ -106,6 +108,22 @@ class IndexTest {
       Batches.rows(stream).forEach(row -> found.add(Arrays.asList(row)));
     }
     assertThat(found).containsExactly(List.of(1_000L, "new"), List.of(90_000L, code(90_000)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "long-unique-prefixes", withExceptions = AssertionError.class)
+  void aLookUpReadsFewOfTheValuesThatBeginAlike() {
+    LongFunction<String> link = id -> "x".repeat(540) + code(id);
+    fixture.commit(
+        node,
+        fixture.write(
+            node,
+            LongStream.range(0, 50_000)
+                .mapToObj(id -> new Object[] {id, link.apply(id), id, id, id})));
+    Snapshot cold = fixture.latest(fixture.node());
+    fixture.gets.set(0);
+    assertThat(cold.findUnique(CODE, List.of(link.apply(7)))).isNotNull();
+    assertThat(fixture.gets.get()).isLessThan(10);
   }
 
   @Test

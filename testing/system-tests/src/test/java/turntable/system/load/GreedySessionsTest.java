@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.sql.memory.MemoryAccount;
 import turntable.system.EmbeddedCluster;
 import turntable.system.transactions.Client;
@@ -87,6 +88,36 @@ class GreedySessionsTest {
       client.must("ALTER TABLE t ADD c" + i + " int", "INSERT INTO t (id, note) VALUES (1, '')");
     }
     assertHeldUntilRollback(8 * MB);
+  }
+
+  /** The 175 MB of a small engine node must do for the 2.5 million keys of the manual. */
+  @Test
+  @ExpectedToFail(value = "many-parents", withExceptions = AssertionError.class)
+  void locksOfParentsTakeLittleEach() {
+    client.must(
+        "CREATE TABLE greedy_parents (id int PRIMARY KEY)",
+        "CREATE TABLE greedy_children (parent int REFERENCES greedy_parents)",
+        "INSERT INTO greedy_parents SELECT generate_series(1, 30000)",
+        "COMMIT",
+        "BEGIN",
+        "INSERT INTO greedy_children SELECT generate_series(1, 30000)");
+    long held = account.used();
+    client.must("ROLLBACK", "DROP TABLE greedy_children, greedy_parents");
+    assertThat(held - account.used()).isLessThan(30_000 * 175 * MB / 2_500_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "kept-definitions", withExceptions = AssertionError.class)
+  void definitionsThatWereReplacedAfterItsSnapshot() throws SQLException {
+    try (Client other = new Client(EmbeddedCluster.shared().connect(), "other")) {
+      String create =
+          "CREATE OR REPLACE FUNCTION greedy_%d() RETURNS text LANGUAGE sql AS $$SELECT '%s'$$";
+      IntStream.range(0, 10).forEach(i -> other.must(create.formatted(i, "x".repeat(1_000_000))));
+      client.must(
+          "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM pg_proc");
+      IntStream.range(0, 10).forEach(i -> other.must("DROP FUNCTION greedy_" + i));
+    }
+    assertHeldUntilRollback(9 * MB);
   }
 
   /** A version is kept only while a savepoint may go back to it. */
