@@ -7,7 +7,7 @@ import turntable.parquet.Host;
 /** JSON that reserves, as it is read, the memory that parsing it will take. */
 public final class ChargedJson extends InputStream {
   /** Iceberg's library makes a tree of the whole text, and then its own objects. */
-  private static final int GROWTH = 4;
+  private static final long GROWTH = 4;
 
   /** About a thousand snapshots. Ordinary tables must not wait for large ones. */
   private static final long FREE_BYTES = 1 << 20;
