@@ -82,6 +82,10 @@ final class Fixture implements AutoCloseable {
 
   Fixture(Definition.Table definition) {
     this.definition = definition;
+    create();
+  }
+
+  void create() {
     commit(List.of(), List.of(new EntryChange.Create(entry(), Engine.A)));
   }
 

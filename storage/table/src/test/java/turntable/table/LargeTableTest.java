@@ -280,6 +280,22 @@ class LargeTableTest {
   }
 
   @Test
+  void aTableThatComesAndGoesBetweenTwoSweepsKeepsItsFilesForItsReaders() {
+    fixture.catalog.raiseVersion(fixture.catalog.version(), Fixture.soon()).join();
+    fixture.write(node, LongStream.range(0, 1000).mapToObj(key -> row(key, 0)));
+    fixture.drop();
+    TableCleanUp cleanUp = new TableCleanUp(fixture.catalog, fixture.blobs);
+    cleanUp.sweep(fixture.now().position());
+    fixture.create();
+    load(LongStream.range(0, 1000), 0);
+    long reader = fixture.now().position();
+    fixture.drop();
+    assertThat(cleanUp.sweep(reader).deleted()).isZero();
+    cleanUp.sweep(fixture.now().position());
+    assertThat(fixture.files()).isEmpty();
+  }
+
+  @Test
   void theCheckNamesALostFileAndCleanUpSparesItsTable() {
     load(LongStream.range(0, ROWS), 0);
     update(1, 1);

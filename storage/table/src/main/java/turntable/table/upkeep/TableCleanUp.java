@@ -150,7 +150,10 @@ public final class TableCleanUp {
       try {
         Optional<TableLog> log = history.findLog(tableId, 0, position);
         long horizon = horizonOf(tableId, log);
-        if (log.isEmpty() && mayHaveReaders(tableId, horizon)) {
+        // Until the horizon has passed one of its files, the table may yet be committed.
+        if (log.isEmpty()
+            && (files.stream().allMatch(file -> file.position() >= horizon)
+                || mayHaveReaders(tableId, horizon))) {
           return;
         }
         log.filter(Upkeep::isUntidy).ifPresent(_ -> untidy.add(tableId));
@@ -212,11 +215,14 @@ public final class TableCleanUp {
 
     /**
      * A statement that started before the drop may be reading still, until the horizon passes the
-     * drop.
+     * drop. A table that seemed gone may since have been both committed and dropped.
      */
     private boolean mayHaveReaders(long tableId, long horizon) {
       Long known = goneBy.get(tableId);
-      long dropped = known != null ? known : history.position();
+      long dropped =
+          known != null && (known > horizon || history.formerLog(tableId, horizon).isEmpty())
+              ? known
+              : history.position();
       gone.put(tableId, dropped);
       return dropped > horizon;
     }
