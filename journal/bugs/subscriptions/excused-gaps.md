@@ -20,5 +20,6 @@ For a table that may differ, the horizon moves on when the stream is idle after 
 **Cost.** One query of the source and one more commit at those moments, only for such tables. A stream names no subtransaction, so rows under a savepoint count as unsent. That stops a table that is meant to differ, and only if none of its rows is older than the horizon.
 
 **Left.** Nothing on the source shows a row that was written and removed unsent, as by a later `TRUNCATE`. Nor does the order of commands survive another command on the table before the check, which matters only if the rewriting transaction also sent a change to it.
+[A later fix](unproven-changes.md) narrows both.
 
 **Test.** `SubscriptionGapsTest`.

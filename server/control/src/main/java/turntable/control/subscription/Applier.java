@@ -18,7 +18,7 @@ import turntable.sql.SqlState;
 final class Applier {
   /** Hears of each change that is applied, by the source's numbers for both. */
   interface Tracker {
-    void note(long table, int transaction);
+    void note(long table, int transaction, boolean leavesRow);
   }
 
   private final Source source;
@@ -33,6 +33,7 @@ final class Applier {
   private final Map<Long, NetChanges> tables = new HashMap<>();
   private final Set<Long> newlyDescribed = new HashSet<>();
   private final Set<Long> skipped = new HashSet<>();
+  private final Set<Long> suspected = new HashSet<>();
   final Set<Long> truncated = new HashSet<>();
   private final Map<Long, Long> rootsOfWrittenPartitions = new HashMap<>();
   private long lastDescribed;
@@ -40,6 +41,9 @@ final class Applier {
 
   /** Since the last commit. */
   private final Set<NetChanges> written = new HashSet<>();
+
+  /** The same, with the position of the last change to each table that is not followed. */
+  private final Map<Long, Long> skippedUntil = new HashMap<>();
 
   private long transaction;
   private int transactionNumber;
@@ -115,7 +119,7 @@ final class Applier {
         }
         lastDescribed = 0;
         if (table != null) {
-          tracker.note(change.relation(), transactionNumber);
+          tracker.note(change.relation(), transactionNumber, change.after() != null);
         }
         if (table != null && goesOneByOne()) {
           beingWritten = change.relation();
@@ -172,7 +176,9 @@ final class Applier {
   }
 
   private boolean needsAttention(Published table) {
-    return !progress.follows(table) || (stopsAtDoubt && progress.doubts(table));
+    return !progress.follows(table)
+        || progress.hasNewColumns(table)
+        || (stopsAtDoubt && (progress.doubts(table) || progress.hasOnlyGrown(table)));
   }
 
   void giveUpIfOnlyACopyCures(SQLException failure) throws SQLException {
@@ -213,6 +219,7 @@ final class Applier {
     Progress.Copy copy = progress.copyOf(id);
     if (copy == null) {
       skipped.add(id);
+      skippedUntil.put(id, transaction);
     }
     if (copy == null || transaction < copy.position()) {
       return null;
@@ -223,6 +230,9 @@ final class Applier {
         return null;
       }
       Layout layout = Layout.of(source, requireNonNull(relations.get(id)), target, copy);
+      if (layout.misnamed()) {
+        suspected.add(id);
+      }
       tables.put(id, new NetChanges(new RowWriter(target, layout)));
     }
     NetChanges table = requireNonNull(tables.get(id));
@@ -286,6 +296,21 @@ final class Applier {
     rootsOfWrittenPartitions.clear();
   }
 
+  /** For a while, a publication may have sent a followed partition's changes as its root's. */
+  private void suspectRelativesOfSkippedTables() throws SQLException {
+    if (skippedUntil.isEmpty()) {
+      return;
+    }
+    for (Published table : Published.among(source, progress.followedIds())) {
+      long copiedAt = requireNonNull(progress.copyOf(table.id())).position();
+      if (table.relatives().stream()
+          .anyMatch(id -> id != table.id() && skippedUntil.getOrDefault(id, -1L) >= copiedAt)) {
+        suspected.add(table.id());
+      }
+    }
+    skippedUntil.clear();
+  }
+
   /** Only between the source's transactions, when all before {@code position} have been taken. */
   void commit(long position, History history) throws SQLException {
     flush();
@@ -297,7 +322,15 @@ final class Applier {
     }
     written.clear();
     doubtRootsOfVanishedPartitions();
+    suspectRelativesOfSkippedTables();
+    for (long id : suspected) {
+      progress.suspect(target, id);
+    }
     progress.advance(target, position, history);
     target.connection().commit();
+    if (stopsAtDoubt && !suspected.isEmpty()) {
+      throw new StartOver("a table must be compared");
+    }
+    suspected.clear();
   }
 }

@@ -9,7 +9,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import turntable.sql.SqlState;
 
 /**
- * Decides whether tables whose stamps have changed can be followed on, or need a new copy.
+ * Decides whether tables whose stamps have changed can be followed on, or need a new copy. Equal
+ * rows prove that a table can. One that is meant to differ goes on only if each change of its
+ * publications, its names and its files is known to be harmless.
  *
  * @param truncated the ids of the tables that the source has truncated since the last comparison
  */
@@ -27,7 +29,9 @@ record Doubts(
       if (verdict == null) {
         continue;
       }
-      if (!verdict.same() && (table.sends().explain(verdict) || triggersExplain(table, verdict))) {
+      if (!verdict.same()
+          && !progress.suspects(table)
+          && (table.sends().explain(verdict) || triggersExplain(table, verdict))) {
         meantToDiffer.add(table);
       } else {
         sound.put(table.name(), verdict.same());
@@ -56,13 +60,18 @@ record Doubts(
       throws SQLException {
     Table table = Table.atSnapshot(source, published.name());
     if (table != null) {
+      ColumnChanges columns;
+      synchronized (target) {
+        columns = ColumnChanges.of(source, target, progress, published);
+      }
       RowOrigins origins =
           new RowOrigins(
               new Source(source, servers.subscription),
               table,
+              columns.copy().outline().storage(),
               progress.horizonOf(published),
               sent.of(published.id()));
-      sound.put(published.name(), origins.wereAllSent());
+      sound.put(published.name(), columns.renamesAreHarmless() && origins.wereAllSent());
     }
   }
 

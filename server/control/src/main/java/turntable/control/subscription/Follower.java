@@ -126,6 +126,7 @@ final class Follower {
       partlySent =
           published.stream().filter(table -> !table.complete()).map(Published::id).collect(toSet());
       String started = source.started();
+      reviewNewColumns(asked, target, progress, published);
       reviewProgress(target, progress, published, started);
       copyNewTables(new Copier(servers, source, target, progress), published);
       noteFirstHorizons(target, progress, published, horizon);
@@ -154,6 +155,17 @@ final class Follower {
     return error;
   }
 
+  private static void reviewNewColumns(
+      Sql source, Sql target, Progress progress, List<Published> published) throws SQLException {
+    for (Published table : published) {
+      if (progress.follows(table) && progress.hasNewColumns(table)) {
+        boolean agree =
+            ColumnChanges.of(source, target, progress, table).newColumnsAgree(source, target);
+        target.atomically(() -> progress.noteNewColumns(target, table, agree));
+      }
+    }
+  }
+
   /** Earlier releases stored no stamps, and left copy_data = false to the first attempt. */
   private void reviewProgress(
       Sql target, Progress progress, List<Published> published, String started)
@@ -170,7 +182,7 @@ final class Follower {
         } else if (progress.isUnproven(table, started)
             && !Table.firesTriggers(target, table.name())) {
           progress.doubt(target, table);
-        } else if (progress.hasShorterStamp(table) && progress.follows(table)) {
+        } else if (progress.hasOnlyGrown(table)) {
           progress.noteAgreement(target, table, started);
         }
       }
@@ -204,9 +216,9 @@ final class Follower {
   }
 
   /** Only a table that is sent in part, or that has triggers here, can be meant to differ. */
-  private void noteSent(long table, int transaction) {
+  private void noteSent(long table, int transaction, boolean leavesRow) {
     if (oneByOneUntil == FOR_EVER || partlySent.contains(table)) {
-      sent.note(table, transaction);
+      sent.note(table, transaction, leavesRow);
     }
   }
 
@@ -268,6 +280,7 @@ final class Follower {
         applier.take(message);
         if (message instanceof Output.Begin begin) {
           open = begin;
+          sent.noteBegin();
         } else if (message instanceof Output.Commit commit) {
           if (commit.endPosition() > taken) {
             taken = commit.endPosition();

@@ -2,6 +2,7 @@ package turntable.control.subscription;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import turntable.sql.SqlState;
  * @param key the fields that find a row. Empty if it takes all of them, and rows may repeat.
  * @param wholeRows whether an old row comes with all its fields
  * @param keyIsPartial whether the source's key has a generated column, which it does not send
+ * @param misnamed whether the source has since given a field's name to another of its columns
  */
 record Layout(
     Table table,
@@ -25,7 +27,8 @@ record Layout(
     Map<Integer, Table.Column> columns,
     List<Integer> key,
     boolean wholeRows,
-    boolean keyIsPartial) {
+    boolean keyIsPartial,
+    boolean misnamed) {
   static Layout of(Source source, Output.Relation relation, Sql target, Progress.Copy copy)
       throws SQLException {
     String name = copy.name();
@@ -62,7 +65,16 @@ record Layout(
         relation.wholeRows(),
         !relation.wholeRows()
             && (key.size() < relation.fields().stream().filter(Output.Field::identifies).count()
-                || source.hasGeneratedKey(relation.id())));
+                || source.hasGeneratedKey(relation.id())),
+        theirs != null && !areInOrder(columns.values(), theirs));
+  }
+
+  private static boolean areInOrder(Collection<Table.Column> columns, Table theirs) {
+    List<String> names = columns.stream().map(Table.Column::name).toList();
+    return names.stream()
+        .filter(theirs.columns()::containsKey)
+        .toList()
+        .equals(theirs.columns().keySet().stream().filter(names::contains).toList());
   }
 
   /** Whether a column was renamed or dropped after the change, there and here. */

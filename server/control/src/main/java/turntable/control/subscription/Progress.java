@@ -31,23 +31,45 @@ final class Progress {
   /** Among the memberships, marks the {@link #horizonOf horizon}. */
   private static final String HORIZON = "^";
 
+  /** Among the memberships, marks a table of which a change may be missing for no meant reason. */
+  private static final String SUSPECT = "!";
+
   /** No table's own stamp starts with this. */
   private static final String DOUBTED = "?";
 
   /**
    * A table here that has every commit before {@code position}.
    *
-   * @param memberships as when it was copied. None if it has missed changes since.
+   * @param memberships as when it was copied, and then the marks. None if it has missed changes.
    * @param stamp as when the rows were last known to agree. Empty if an earlier release copied it.
    */
-  record Copy(String name, long position, List<String> memberships, String stamp) {
+  record Copy(String name, long position, List<String> memberships, String stamp, Outline outline) {
     private static Copy read(String name, long position, String text) {
       String[] parts = text.split(STAMP, 2);
+      List<String> words = parts[0].isEmpty() ? List.of() : List.of(parts[0].split(" "));
       return new Copy(
           name,
           position,
-          parts[0].isEmpty() ? List.of() : List.of(parts[0].split(" ")),
-          parts.length > 1 ? parts[1] : "");
+          words.stream().filter(word -> !Outline.owns(word)).toList(),
+          parts.length > 1 ? parts[1] : "",
+          Outline.read(words));
+    }
+
+    private String text() {
+      return String.join(" ", Stream.concat(memberships.stream(), outline.words()).toList())
+          + STAMP
+          + stamp;
+    }
+
+    /** In place of any other value of that mark. */
+    private Copy marked(String mark, String value) {
+      Stream<String> others = memberships.stream().filter(each -> !each.startsWith(mark));
+      return new Copy(
+          name, position, Stream.concat(others, Stream.of(mark + value)).toList(), stamp, outline);
+    }
+
+    private Copy doubted() {
+      return new Copy(name, position, memberships, stamp.replaceFirst("^.?", DOUBTED), outline);
     }
 
     /** The table's id on the source, or 0. */
@@ -162,15 +184,50 @@ final class Progress {
   /** Whether only a comparison can tell that no change was left out. */
   boolean doubts(Published published) {
     Copy copy = copyOf(published.id());
-    return copy != null && !published.stamp().startsWith(copy.stamp());
+    return copy != null
+        && (!published.stamp().startsWith(copy.stamp())
+            || !copy.outline().relabelledBy(published.outline()).isEmpty()
+            || suspects(published));
   }
 
-  /** Whether its stamp has only grown, as from the empty one of an earlier release. */
-  boolean hasShorterStamp(Published published) {
+  /**
+   * Whether no difference may pass for one that is meant. Each kind of change that is published, or
+   * was, must have had a membership all along.
+   */
+  boolean suspects(Published published) {
     Copy copy = copyOf(published.id());
     return copy != null
-        && published.stamp().startsWith(copy.stamp())
-        && !published.stamp().equals(copy.stamp());
+        && (copy.memberships().contains(SUSPECT)
+            || published.kindsThrough(copy.memberships())
+                != (copy.outline().kinds() | published.outline().kinds()));
+  }
+
+  /** Whether it has columns whose first values have not been checked. */
+  boolean hasNewColumns(Published published) {
+    Copy copy = copyOf(published.id());
+    return copy != null
+        && !copy.outline().isEmpty()
+        && copy.outline().columns() < published.outline().columns();
+  }
+
+  void noteNewColumns(Sql target, Published published, boolean agree) throws SQLException {
+    Copy copy = requireNonNull(copyOf(published.id()));
+    Outline longer = copy.outline().withColumns(published.outline().columns());
+    store(target, new Copy(copy.name(), copy.position(), copy.memberships(), copy.stamp(), longer));
+    if (!agree) {
+      suspect(target, published.id());
+    }
+  }
+
+  /** Whether it has only gained names to watch, or an earlier release has stored less of it. */
+  boolean hasOnlyGrown(Published published) {
+    Copy copy = copyOf(published.id());
+    return copy != null
+        && follows(published)
+        && !doubts(published)
+        && !(published.stamp().equals(copy.stamp())
+            && !copy.outline().isEmpty()
+            && published.outline().labels().equals(copy.outline().labels()));
   }
 
   /** The position that the source must have reached at some time. */
@@ -187,7 +244,7 @@ final class Progress {
   void noteCopy(Sql target, Published published, long at, String started) throws SQLException {
     List<String> marked =
         Stream.concat(published.memberships().stream(), Stream.of(STARTED + started)).toList();
-    store(target, new Copy(published.name(), at, marked, published.stamp()));
+    store(target, new Copy(published.name(), at, marked, published.stamp(), published.outline()));
   }
 
   /** It is followed from the rows that it has, as under copy_data = false. */
@@ -220,12 +277,7 @@ final class Progress {
   void noteHorizon(Sql target, Published published, long horizon) throws SQLException {
     Copy copy = copyOf(published.id());
     if (copy != null && horizon > horizonOf(published)) {
-      List<String> marked =
-          Stream.concat(
-                  copy.memberships().stream().filter(each -> !each.startsWith(HORIZON)),
-                  Stream.of(HORIZON + horizon))
-              .toList();
-      store(target, new Copy(copy.name(), copy.position(), marked, copy.stamp()));
+      store(target, copy.marked(HORIZON, Long.toString(horizon)));
     }
   }
 
@@ -242,26 +294,27 @@ final class Progress {
   }
 
   void doubt(Sql target, Published published) throws SQLException {
-    Copy copy = requireNonNull(copyOf(published.id()));
-    store(
-        target,
-        new Copy(
-            copy.name(),
-            copy.position(),
-            copy.memberships(),
-            copy.stamp().replaceFirst("^.?", DOUBTED)));
+    store(target, requireNonNull(copyOf(published.id())).doubted());
+  }
+
+  /** From now on only equal rows will do. */
+  void suspect(Sql target, long id) throws SQLException {
+    Copy copy = copyOf(id);
+    if (copy != null) {
+      store(target, copy.doubted().marked(SUSPECT, ""));
+    }
   }
 
   /** The table must be copied again before any more of its changes are applied. */
   void giveUp(Sql target, long id) throws SQLException {
     Copy copy = copyOf(id);
     if (copy != null) {
-      store(target, new Copy(copy.name(), copy.position(), List.of(), ""));
+      store(target, Copy.read(copy.name(), copy.position(), ""));
     }
   }
 
   private void store(Sql target, Copy copy) throws SQLException {
-    String text = String.join(" ", copy.memberships()) + STAMP + copy.stamp();
+    String text = copy.text();
     Copy old = byName.get(copy.name());
     if (old == null) {
       target.run("INSERT INTO " + table + " VALUES (?, ?, ?)", copy.name(), copy.position(), text);

@@ -1,6 +1,7 @@
 package turntable.control.subscription;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -11,25 +12,35 @@ import java.util.Map;
  * serves where a comparison cannot, since the two sides are meant to differ.
  */
 final class RowOrigins {
-  /** A table with rows of its own, and the command that last wrote its row of pg_class. */
-  private record Leaf(long id, boolean attached, long transaction, long command) {}
+  /** A table with rows of its own. */
+  private record Leaf(long id, boolean attached, Outline.Storage storage) {}
 
-  private record Writer(long leaf, long transaction, long firstCommand) {}
+  /** The rows of a leaf that one transaction wrote, and whether it may have rewritten them. */
+  private record Writer(int transaction, long rows, boolean mayHaveRewritten) {}
 
   private final Source snapshot;
   private final Table table;
-  private final IntSet sent;
+  private final Map<Long, Outline.Storage> before;
+  private final Int2IntMap sent;
 
   /** A condition on {@code xmin}: that its transaction is not before the horizon. */
   private final String recent;
 
   /**
+   * @param before the storage of the leaves that it had when it was last known to be right
    * @param horizon as in {@link Progress#horizonOf}
-   * @param sent the transactions since then whose writes to the table have arrived
+   * @param sent how many rows of the table have arrived from each transaction since then
    */
-  RowOrigins(Source snapshot, Table table, long horizon, IntSet sent) throws SQLException {
+  RowOrigins(
+      Source snapshot,
+      Table table,
+      Map<Long, Outline.Storage> before,
+      long horizon,
+      Int2IntMap sent)
+      throws SQLException {
     this.snapshot = snapshot;
     this.table = table;
+    this.before = before;
     this.sent = sent;
     long now =
         Long.parseLong(
@@ -44,7 +55,18 @@ final class RowOrigins {
       return false;
     }
     Map<Long, Leaf> suspects = new HashMap<>();
-    changedLeaves().forEach(leaf -> suspects.put(leaf.id(), leaf));
+    for (Leaf leaf : changedLeaves()) {
+      Outline.Storage then = before.get(leaf.id());
+      Outline.Storage now = leaf.storage();
+      if (then == null || leaf.attached()) {
+        suspects.put(leaf.id(), leaf);
+      } else if (then.file() != now.file() && (then.toast() == 0 || now.toast() == 0)) {
+        suspects.put(leaf.id(), leaf);
+      } else if (then.file() != now.file() && then.toast() != now.toast()) {
+        // Unlike ALTER TABLE, a truncation or a vacuum keeps the table for long values.
+        return false;
+      }
+    }
     // A spell without a log ends in a rewrite, which leaves no old row. VACUUM FULL keeps them.
     withOldRows(
             suspects.values().stream()
@@ -52,13 +74,11 @@ final class RowOrigins {
                 .map(Leaf::id)
                 .toArray(Long[]::new))
         .forEach(suspects::remove);
+    Int2LongOpenHashMap rows = new Int2LongOpenHashMap();
     for (Writer writer : writersOf(suspects.keySet().toArray(Long[]::new))) {
-      Leaf leaf = suspects.get(writer.leaf());
-      // ALTER TABLE writes the rows and then the catalog. After TRUNCATE, the order is the other.
-      if (leaf == null
-          || !sent.contains((int) writer.transaction())
-          || (writer.transaction() == leaf.transaction()
-              && writer.firstCommand() <= leaf.command())) {
+      rows.addTo(writer.transaction(), writer.rows());
+      if (writer.mayHaveRewritten()
+          || rows.get(writer.transaction()) > sent.get(writer.transaction())) {
         return false;
       }
     }
@@ -88,9 +108,13 @@ final class RowOrigins {
     return snapshot
         .sql()
         .query(
-            row -> new Leaf(row.getLong(1), row.getBoolean(2), row.getLong(3), row.getLong(4)),
+            row ->
+                new Leaf(
+                    row.getLong(1),
+                    row.getBoolean(2),
+                    new Outline.Storage(row.getLong(3), row.getLong(4))),
             """
-            SELECT oid::int8, attached, xmin::text::int8, cmin::text::int8
+            SELECT oid::int8, attached, relfilenode::int8, reltoastrelid::int8
             FROM pg_class c, LATERAL (SELECT EXISTS (SELECT FROM pg_inherits
               WHERE inhrelid IN (SELECT relid::oid FROM pg_partition_ancestors(c.oid)) AND %1$s)) a (attached)
             WHERE oid IN (SELECT ?::oid UNION SELECT relid::oid FROM pg_partition_tree(?::oid))
@@ -111,7 +135,12 @@ final class RowOrigins {
             (Object) leaves);
   }
 
-  /** If it leaves some out, one of those that it gives was not sent. */
+  /**
+   * If it leaves some out, one of those that it gives was not sent. ALTER TABLE writes the rows and
+   * then the catalog, while after TRUNCATE the order is the other. A later command may replace one
+   * row of the catalog, so those of older indexes are asked too. Nor may it have altered a column,
+   * unless it made or attached the leaf.
+   */
   private List<Writer> writersOf(Long[] leaves) throws SQLException {
     // A row that has since been changed has that command's number in place of its own.
     return leaves.length == 0
@@ -119,11 +148,17 @@ final class RowOrigins {
         : snapshot
             .sql()
             .query(
-                row -> new Writer(row.getLong(1), row.getLong(2), row.getLong(3)),
+                row -> new Writer((int) row.getLong(1), row.getLong(2), row.getBoolean(3)),
                 """
-                SELECT tableoid::int8, xmin::text::int8,
-                  min(CASE xmax::text WHEN '0' THEN cmin::text::int8 ELSE 4294967296 END)
-                FROM %s WHERE tableoid = ANY (?::oid[]) GROUP BY 1, 2 LIMIT %d
+                SELECT writer, count,
+                  EXISTS (SELECT FROM pg_class c WHERE c.xmin::text::int8 = writer AND c.cmin::text::int8 >= command
+                    AND c.oid = ANY (leaf || ARRAY(SELECT indexrelid FROM pg_index i WHERE indrelid = leaf AND i.xmin <> c.xmin)))
+                  OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = leaf AND a.xmin::text::int8 = writer
+                    AND NOT a.xmin = ANY (SELECT xmin FROM pg_attribute WHERE attrelid = leaf AND attname = 'ctid'
+                      UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid = leaf))
+                FROM (SELECT tableoid, xmin::text::int8, count(*),
+                    min(CASE xmax::text WHEN '0' THEN cmin::text::int8 ELSE 4294967296 END)
+                  FROM %s WHERE tableoid = ANY (?::oid[]) GROUP BY 1, 2 LIMIT %d) w (leaf, writer, count, command)
                 """
                     .formatted(table.ownRows(), (long) leaves.length * sent.size() + 1),
                 (Object) leaves);

@@ -1,7 +1,6 @@
 package turntable.control.subscription;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Map;
@@ -9,27 +8,37 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * For tables that may be meant to differ, the source's transactions whose writes have arrived since
- * each table's {@link Progress#horizonOf horizon}. What is forgotten here can only stop the
- * subscription.
+ * For tables that may be meant to differ, how many rows have arrived from each transaction of the
+ * source since each table's {@link Progress#horizonOf horizon}. What is forgotten here can only
+ * stop the subscription.
  */
 final class SentWrites {
-  /** Up to 8 MB for one table, and only while its horizon stands still. */
+  /** Up to 16 MB for one table, and only while its horizon stands still. */
   private static final int MAX_TRANSACTIONS = 1 << 20;
 
-  private final Map<Long, IntSet> byTable = new ConcurrentHashMap<>();
+  private final Map<Long, Int2IntOpenHashMap> byTable = new ConcurrentHashMap<>();
   private final Set<Long> writtenLately = new HashSet<>();
+  private final Set<Long> writtenSinceBegin = new HashSet<>();
 
-  void note(long table, int transaction) {
-    IntSet known = of(table);
-    if (known.size() < MAX_TRANSACTIONS) {
-      known.add(transaction);
+  /** A transaction that is read again is counted anew. */
+  void noteBegin() {
+    writtenSinceBegin.clear();
+  }
+
+  /** {@code leavesRow} is false for a delete. */
+  void note(long table, int transaction, boolean leavesRow) {
+    Int2IntOpenHashMap known = of(table);
+    if (writtenSinceBegin.add(table)) {
+      known.remove(transaction);
+    }
+    if (leavesRow && known.size() < MAX_TRANSACTIONS) {
+      known.addTo(transaction, 1);
     }
     writtenLately.add(table);
   }
 
-  IntSet of(long table) {
-    return byTable.computeIfAbsent(table, _ -> new IntOpenHashSet());
+  Int2IntOpenHashMap of(long table) {
+    return byTable.computeIfAbsent(table, _ -> new Int2IntOpenHashMap());
   }
 
   boolean anyLately() {
@@ -43,7 +52,7 @@ final class SentWrites {
       if (progress.follows(table) && !progress.doubts(table)) {
         progress.noteHorizon(target, table, horizon);
         // The source's numbers wrap around.
-        of(table.id()).removeIf((int transaction) -> transaction - (int) horizon < 0);
+        of(table.id()).keySet().removeIf((int transaction) -> transaction - (int) horizon < 0);
       }
     }
     target.connection().commit();
