@@ -29,7 +29,8 @@ The stream shows two more gaps, after which only equal rows will do: changes tha
 - Comparing at each new column or label is simpler, but would hold up following for a read of the whole table.
 - A hash of each row sent would prove a rewritten file outright. It needs memory for every row since the horizon, so a large reload would stop.
 
-**Cost.** The look at the source also reads the columns' types. A new column costs one scan of it here, and stops the subscription at once if it is missing here. The counts of sent rows double that memory, to at most 16 MB for a table.
+**Cost.** The look at the source also reads the columns' types: 78 ms in place of 46 for 600 tables, in one run. PostgreSQL's JIT made that 1.7 s, so the subscription's sessions turn it off.
+A new column costs one scan of it here, and stops the subscription at once if it is missing here. The counts of sent rows double that memory, to at most 16 MB for a table.
 A table that is meant to differ stops if both sides swap two names, or if a default such as `now()` gave the two sides different values.
 
 **Left.** `unlogged-then-truncated`: a table whose columns all have a fixed length has no TOAST table. Nothing on the source then tells a spell without a log, followed by `TRUNCATE`, from the truncation alone. Stopping at every truncation would stop each archive that is emptied nightly.

@@ -34,10 +34,13 @@ final class Servers implements AutoCloseable {
           + " SET default_transaction_read_only = off;"
           + " SET default_transaction_isolation = 'read committed'";
 
-  /** A source's own settings must not end our work, or change how types are named. */
+  /**
+   * A source's own settings must not end our work, or change how types are named. Compiling our
+   * queries of its catalogs would take a hundred times as long as running them.
+   */
   private static final String PLAIN_SOURCE =
       "SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN"
-          + " ('lock_timeout', 'idle_session_timeout', 'transaction_timeout', 'quote_all_identifiers')";
+          + " ('lock_timeout', 'idle_session_timeout', 'transaction_timeout', 'quote_all_identifiers', 'jit')";
 
   private static final Map<String, String> LINK =
       Map.of("tcpKeepAlive", "true", "loginTimeout", "20");
