@@ -88,7 +88,7 @@ record KeyOrder(TransactionState transaction, EventQueue events, Statements stat
 
   /** In the order of their first turns. */
   private static List<KeyLot> lotsOf(List<Turn> turns) {
-    Map<KeyAction, KeyLot> byAction = new IdentityHashMap<>();
+    IdentityHashMap<KeyAction, KeyLot> byAction = new IdentityHashMap<>();
     for (Turn turn : turns) {
       byAction
           .computeIfAbsent(turn.action(), action -> new KeyLot(action, new ArrayList<>()))
