@@ -79,6 +79,12 @@ import turntable.sql.type.SqlType;
 
 /** A session's transaction, as one schema change uses it. */
 public final class SessionWorkspace implements Workspace {
+  private static final String DIGEST_OF_ROWS =
+      """
+      SELECT pg_catalog.sum(('x' OPERATOR(pg_catalog.||) pg_catalog.md5(ROW(q.*)::pg_catalog.text))::bit(63)::bigint)::pg_catalog.text
+      FROM (%s) q\
+      """;
+
   /** About how much larger rows are as objects than as bytes. */
   private static final int DECODED_GROWTH = 6;
 
@@ -452,6 +458,29 @@ public final class SessionWorkspace implements Workspace {
   @Override
   public @Nullable String firstText(List<Item> tables, String query) {
     return onNewestRows(tables, () -> firstText(query));
+  }
+
+  @Override
+  public boolean wasSparedSinceSnapshot(Item table, String query) {
+    // Under SERIALIZABLE the look would count as a read of the table, and so fail the commit.
+    if (!transaction.modes().isolation().equals("repeatable read")
+        || transaction.work().isAsAtSnapshot(table.id())) {
+      return false;
+    }
+    String digest = DIGEST_OF_ROWS.formatted(query);
+    try {
+      return executor
+          .engines()
+          .forSchemaChange(() ->
+              Objects.equals(
+                  firstText(digest), transaction.view().pastSnapshot(() -> firstText(digest))));
+    } catch (SqlException failure) {
+      // The snapshot's rows may no longer fit the definition.
+      if (failure.state() == SqlState.SERIALIZATION_FAILURE) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   private @Nullable String firstText(String query) {

@@ -116,6 +116,11 @@ final class TrialWorkspace implements Workspace {
   }
 
   @Override
+  public boolean wasSparedSinceSnapshot(Item table, String query) {
+    return false;
+  }
+
+  @Override
   public @Nullable String firstText(List<Item> tables, String query) {
     return null;
   }

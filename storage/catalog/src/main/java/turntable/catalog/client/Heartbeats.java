@@ -41,6 +41,10 @@ public final class Heartbeats {
   private final Set<Member> unreachable = new CopyOnWriteArraySet<>();
   private volatile @Nullable Joined joined;
   private volatile Fleet fleet = new Fleet(0, List.of());
+
+  /** That of the last fleet which the link was told of. */
+  private volatile long linkedVersion;
+
   private volatile int share = Fleet.SETTLED;
   private volatile boolean relaying;
   private volatile Deadline inTouchUntil;
@@ -66,7 +70,24 @@ public final class Heartbeats {
             new Request.Heartbeat(
                 null, List.of(), known.version(), forNewLeader(known, link.view())),
             deadline)
-        .thenApply(reply -> updated(known, ((Reply.Alive) reply).update()));
+        .thenApply(reply -> {
+          Fleet told = updated(known, ((Reply.Alive) reply).update());
+          takeIfNewer(told);
+          return told;
+        });
+  }
+
+  private synchronized void takeIfNewer(Fleet told) {
+    if (told.version() > fleet.version()) {
+      fleet = told;
+    }
+  }
+
+  /** A heartbeat's answer stands, even an older one, unless another has come since it was sent. */
+  private synchronized void take(Fleet known, Fleet told) {
+    if (fleet.version() == known.version() || told.version() > fleet.version()) {
+      fleet = told;
+    }
   }
 
   private static Fleet updated(Fleet known, @Nullable FleetUpdate update) {
@@ -194,10 +215,11 @@ public final class Heartbeats {
               }
               if (reply instanceof Reply.Alive alive) {
                 FleetUpdate update = alive.update();
-                fleet = updated(known, update);
+                take(known, updated(known, update));
                 periodMillis = alive.nextHeartbeatMillis();
                 inTouchUntil = link.scheduler().after(IN_TOUCH);
-                if (update != null) {
+                if (update != null || known.version() != linkedVersion) {
+                  linkedVersion = fleet.version();
                   link.fleetIs(fleet);
                 }
                 Duration pause =

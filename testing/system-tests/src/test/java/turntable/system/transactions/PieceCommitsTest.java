@@ -3,9 +3,11 @@ package turntable.system.transactions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,50 @@ class PieceCommitsTest extends TappedCluster {
 
     assertThat(List.of(reader.join(), writer.join())).containsExactly("0", "1 rows");
     assertThat(wasSent).isTrue();
+  }
+
+  @Test
+  void theHoldersOfARowAtItsPartnerReadTheClockInTurn() throws SQLException {
+    one.must(
+        "CREATE TABLE ends (id int PRIMARY KEY, at timestamptz)",
+        "INSERT INTO ends SELECT generate_series(1, 12)",
+        "CREATE TABLE turn (id int PRIMARY KEY, n int)",
+        "CREATE TABLE starts (id int PRIMARY KEY, at timestamptz)",
+        "INSERT INTO turn VALUES (0, 0)",
+        "ALTER TABLE turn SET ENGINE b; ALTER TABLE starts SET ENGINE b");
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      crowd.add(third());
+      // The writer of the busier table leads.
+      for (int busy = 0; busy < 8; busy++) {
+        crowd.getLast().must("UPDATE ends SET at = NULL WHERE id = 1");
+      }
+    }
+    for (int round = 0; round < 5; round++) {
+      one.must("DELETE FROM starts");
+      IntStream.range(0, crowd.size())
+          .mapToObj(i ->
+              crowd
+                  .get(i)
+                  .start(
+                      """
+                      UPDATE turn SET n = n + 1 WHERE id = 0; INSERT INTO starts VALUES (%d, clock_timestamp());
+                      UPDATE ends SET at = clock_timestamp() WHERE id = %1$d\
+                      """
+                          .formatted(i + 1)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      assertThat(
+              one.must(
+                  """
+                  SELECT count(*), count(*) FILTER (WHERE early) FROM (
+                    SELECT s.at < lag(e.at) OVER (ORDER BY s.at, e.at) AS early FROM starts s JOIN ends e USING (id)) turns\
+                  """))
+          .isEqualTo("12|0");
+    }
+    for (Client client : crowd) {
+      client.close();
+    }
   }
 
   @Test

@@ -27,6 +27,24 @@ class SnapshotsTest extends TwoClients {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aPartitionThatItHasDetachedCanBeReadThoughAnotherWasWritten(String engine) {
+    one.must("ROLLBACK");
+    other.must(
+        "CREATE TABLE whole (id int PRIMARY KEY, note text) PARTITION BY LIST (id)",
+        "CREATE TABLE closed PARTITION OF whole FOR VALUES IN (1)",
+        "CREATE TABLE live PARTITION OF whole FOR VALUES IN (2)",
+        "INSERT INTO whole VALUES (1, 'old')",
+        "ALTER TABLE whole SET ENGINE " + engine);
+    one.must("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    other.must("INSERT INTO whole VALUES (2, 'new')");
+    one.must("ALTER TABLE whole DETACH PARTITION closed");
+
+    assertThat(one.must("TABLE closed")).isEqualTo("1|old");
+    one.must("COMMIT");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"ATTACH PARTITION part FOR VALUES IN (1)", "DETACH PARTITION part"})
   void rowsThatItsOwnChangeOfPartitionsHasMovedAreNotNewerThanItsSnapshot(String change) {
     one.must("ROLLBACK");

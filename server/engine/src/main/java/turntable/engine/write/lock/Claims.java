@@ -116,13 +116,13 @@ public final class Claims {
       for (;
           rival != null && patient;
           rival = rivalOrAnnounce(claim, patient ? visit : null, waiting)) {
+        withdrawEarlierOf(claim);
         visit.await(rival.gone, rival.holder, waiting);
       }
       if (rival != null) {
         return false;
       }
-      // Claiming a region again replaces the claim. Those who hold keys can then pass, and finish.
-      withdraw(each -> each != claim && each.region.equals(region));
+      withdrawEarlierOf(claim);
       Deadline giveUp = Deadline.after(patience);
       Obstacle obstacle = obstacleOrGrant(claim, waiting);
       while (obstacle != null
@@ -143,6 +143,11 @@ public final class Claims {
       patience = giveUp.passed() ? patience.multipliedBy(2) : patience;
       visit.await(obstacle.gone(), obstacle.holder(), waiting);
     }
+  }
+
+  /** Claiming a region again replaces the claim. Those who hold keys can then pass, and finish. */
+  private void withdrawEarlierOf(Claim claim) {
+    withdraw(each -> each != claim && each.region.equals(claim.region));
   }
 
   private static boolean goesInTime(Obstacle obstacle, Holder claimant, Deadline giveUp) {

@@ -563,18 +563,12 @@ final class PieceRun implements Speculation {
 
   @Override
   public void noteClock() {
-    // A partner runs first, so its time would be from before the leader's earlier steps and locks.
-    if (arrival.isAtPartner()
-        && !steps.stream().limit(position / 2 + 1).allMatch(this::isWhollyHere)) {
+    // A partner runs its steps of the whole batch first, so its times would be out of order.
+    if (arrival.isAtPartner()) {
       throw refusal();
     }
     readClock = true;
     memo.noteClock();
-  }
-
-  private boolean isWhollyHere(Piece.Step step) {
-    Piece.KeyLock lock = step.lock();
-    return arrival.isHere(step.atPartner()) && (lock == null || arrival.has(lock.tableId()));
   }
 
   @Override

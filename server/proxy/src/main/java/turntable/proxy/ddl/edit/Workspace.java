@@ -117,6 +117,12 @@ public interface Workspace {
    */
   @Nullable String firstText(List<Item> tables, String query);
 
+  /**
+   * Whether others have written a locked table since the transaction's snapshot, but surely none of
+   * this query's rows. Ask before the table is changed.
+   */
+  boolean wasSparedSinceSnapshot(Item table, String query);
+
   /** Inserts a query's rows, under the statement's parameters, and returns how many. */
   long fill(Item table, String query);
 

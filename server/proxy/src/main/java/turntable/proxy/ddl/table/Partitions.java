@@ -367,6 +367,13 @@ final class Partitions {
         || partition.partitioning() != null) {
       throw SqlException.unsupported("detaching a partition that is divided or that a view reads");
     }
+    String rows =
+        "SELECT * FROM "
+            + editor.entries().sqlName(tree.table())
+            + " WHERE "
+            + tree.sql(tree.condition(partition));
+    // Writes to the other partitions must not close this one to later statements.
+    boolean spared = editor.workspace().wasSparedSinceSnapshot(tree.table(), rows);
     // The table's keys have held for these rows, whether or not the partition had names for them.
     tree.indexes(tree.table()).stream()
         .filter(index ->
@@ -424,13 +431,7 @@ final class Partitions {
     }
     editor
         .workspace()
-        .copy(
-            List.of(tree.table()),
-            editor.get(table.id()),
-            "SELECT * FROM "
-                + editor.entries().sqlName(tree.table())
-                + " WHERE "
-                + tree.sql(tree.condition(partition)));
+        .copy(spared ? List.of() : List.of(tree.table()), editor.get(table.id()), rows);
     editor
         .entries()
         .foreignKeysOf(tree.table())

@@ -54,6 +54,9 @@ public final class Nodes {
   /** An outage that no statement has run into for this long may have ended unseen. */
   private static final Duration OUTAGE_GAP = Duration.ofSeconds(1);
 
+  /** However many writes are refused, a proxy asks at most five times as often as it beats. */
+  private static final Duration REFRESH_GAP = Duration.ofMillis(20);
+
   private static final ScopedValue<Member> NEWCOMER = ScopedValue.newInstance();
 
   /** What this proxy knows of one node. */
@@ -120,6 +123,7 @@ public final class Nodes {
   private final HotTables hot = new HotTables();
   private final Address self;
   private volatile Census census;
+  private volatile Deadline nextRefresh = Deadline.after(Duration.ZERO);
   private volatile boolean followsFlips = true;
 
   public Nodes(Transport transport, Catalog catalog, Address self) {
@@ -144,6 +148,17 @@ public final class Nodes {
 
   Health health(Member node) {
     return health.computeIfAbsent(node.address(), _ -> new Health());
+  }
+
+  /**
+   * For when a writer keeps refusing a table. It may have given the table to a node that this proxy
+   * would hear of only with its next heartbeat. It never waits.
+   */
+  public void refreshFleet() {
+    if (nextRefresh.passed()) {
+      nextRefresh = Deadline.after(REFRESH_GAP);
+      var _ = catalog.currentFleet(Deadline.after(RECHECK_WAIT));
+    }
   }
 
   public boolean isInFleet(Member node) {

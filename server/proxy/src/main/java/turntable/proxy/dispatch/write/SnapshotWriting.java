@@ -31,6 +31,9 @@ import turntable.sql.type.ChanceLog;
  * has the same snapshot, and starts from what the earlier ones computed.
  */
 final class SnapshotWriting {
+  /** A flip costs one attempt, and a lost race another. */
+  private static final int USUAL_OVERTAKINGS = 2;
+
   private final Writing write;
   private final Request.Mode mode;
 
@@ -39,6 +42,8 @@ final class SnapshotWriting {
 
   /** Null until an attempt has been overtaken. */
   private @Nullable WrittenSoFar soFar;
+
+  private int overtaken;
 
   /** The step that made the draft. Later ones lock its rows. */
   private int draftStep;
@@ -226,6 +231,9 @@ final class SnapshotWriting {
       throw new RerunException.RowsTaken();
     }
     prepareToResume(why);
+    if (why == Reply.Why.OVERTAKEN && ++overtaken > USUAL_OVERTAKINGS) {
+      write.links.nodes().refreshFleet();
+    }
     retry("the table's writer could not commit in time");
     if (why == Reply.Why.OVERTAKEN
         && write.target().head().route().epoch() > tried.head().route().epoch()
