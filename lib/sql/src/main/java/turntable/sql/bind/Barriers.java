@@ -51,11 +51,34 @@ final class Barriers {
    * column is worked out only when a row needs it, so its failure would tell of that row.
    */
   static boolean isLeakproof(Expr term) {
-    if (term instanceof Expr.Call call && !(isBuiltIn(call) && neverFails(call))) {
+    if (term instanceof Expr.Call call && !neverFailsItself(call)) {
       return isSteady(call) && hasValue(call);
     }
-    return Exprs.subquery(term) == null
-        && Exprs.children(term).stream().allMatch(Barriers::isLeakproof);
+    return neverFailsItself(term) && Exprs.children(term).stream().allMatch(Barriers::isLeakproof);
+  }
+
+  /** Whether it has a value whenever its operands have. A new kind of node must be judged here. */
+  private static boolean neverFailsItself(Expr node) {
+    return switch (node) {
+      case Expr.Call call -> isBuiltIn(call) && neverFails(call);
+      case Expr.Compare _, Expr.InList _, Expr.CompareArray _ ->
+          Exprs.children(node).stream().allMatch(operand -> alwaysCompares(operand.type().kind()));
+      case Expr.Reference _, Expr.Constant _, Expr.Parameter _ -> true;
+      case Expr.And _, Expr.Or _, Expr.Not _, Expr.IsNull _, Expr.Case _, Expr.Coalesce _ -> true;
+      case Expr.ScalarSubquery _, Expr.Exists _, Expr.CompareSubquery _ -> false;
+    };
+  }
+
+  /** Two records may turn out to have unlike fields, or fields that have no order. */
+  private static boolean alwaysCompares(TypeKind kind) {
+    return switch (kind) {
+      case BOOL, INT2, INT4, INT8, FLOAT4, FLOAT8, NUMERIC -> true;
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, BYTEA, BIT, VARBIT -> true;
+      case DATE, TIME, TIMETZ, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> true;
+      case OID, REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE -> true;
+      case UUID, JSONB, ENUM, INET -> true;
+      case RECORD, JSON, VOID, UNKNOWN -> false;
+    };
   }
 
   /**
@@ -66,8 +89,8 @@ final class Barriers {
     if (isLeakproof(term)) {
       return term;
     }
-    if (term instanceof Expr.Call call && !(isBuiltIn(call) && neverFails(call))) {
-      return isSteady(call)
+    if (!neverFailsItself(term)) {
+      return term instanceof Expr.Call call && isSteady(call)
           ? new Expr.Case(
               List.of(new Expr.When(visible.get(), call)),
               new Expr.Constant(null, call.type()),
@@ -82,7 +105,7 @@ final class Barriers {
       }
       operands.add(safe);
     }
-    return Exprs.subquery(term) == null ? Exprs.withChildren(term, operands) : null;
+    return Exprs.withChildren(term, operands);
   }
 
   private static boolean isBuiltIn(Expr.Call call) {

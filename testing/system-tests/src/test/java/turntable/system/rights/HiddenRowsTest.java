@@ -104,6 +104,18 @@ class HiddenRowsTest {
         }
       }
     }
+    for (String test :
+        List.of(
+            "CASE WHEN code > 500 THEN a END = b",
+            "CASE WHEN code > 500 THEN a END IN (b, b)",
+            "CASE WHEN code > 500 THEN a END = ANY (ARRAY[b])",
+            "CASE WHEN code > 500 THEN ARRAY[a] END < ARRAY[b]")) {
+      for (String verb : List.of("PERFORM", "DELETE")) {
+        statements.add(
+            "DO $$ DECLARE a parents = ROW(1); b teams = ROW('x'); BEGIN %s FROM v WHERE %s; END $$"
+                .formatted(verb, test));
+      }
+    }
     assertSame(engine, statements);
     assertThat(low.run("TABLE v")).isEqualTo("2|shop|5");
   }
