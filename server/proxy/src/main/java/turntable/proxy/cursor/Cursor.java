@@ -57,6 +57,8 @@ public final class Cursor {
   /** True during a move, and for good once one has failed. */
   private boolean unsettled;
 
+  private boolean reading;
+
   public Cursor(Answer answer, Scrolling scrolling, boolean held, Session session) {
     this(answer, scrolling, held, session, new ZoneChanges(session.host(), answer));
   }
@@ -97,6 +99,10 @@ public final class Cursor {
 
   boolean hasFailed() {
     return unsettled;
+  }
+
+  boolean isReading() {
+    return reading;
   }
 
   boolean isAfterLast() {
@@ -217,7 +223,12 @@ public final class Cursor {
 
   private @Nullable Chunk read(long max) {
     zones.noteZone();
-    return answer.rows().read(max);
+    reading = true;
+    try {
+      return answer.rows().read(max);
+    } finally {
+      reading = false;
+    }
   }
 
   private boolean keepNext(long max) {

@@ -29,6 +29,7 @@ public final class Portal {
   private @Nullable Cursor cursor;
   private @Nullable SqlException failure;
   private boolean started;
+  private boolean starting;
   private boolean declaredBinary;
 
   public Portal(
@@ -104,8 +105,18 @@ public final class Portal {
 
   public Cursor start(Supplier<Cursor> run) {
     started = true;
-    cursor = run.get();
-    return cursor;
+    starting = true;
+    try {
+      cursor = run.get();
+      return cursor;
+    } finally {
+      starting = false;
+    }
+  }
+
+  /** Whether the statement at hand is its own, or one of a routine that it calls. */
+  boolean isRunning() {
+    return starting || (cursor != null && cursor.isReading());
   }
 
   boolean isFinished() {

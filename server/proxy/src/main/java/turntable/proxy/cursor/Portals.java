@@ -141,7 +141,16 @@ public final class Portals implements OpenCursors {
       throw new SqlException(
           SqlState.INVALID_CURSOR_STATE, "cannot drop pinned portal \"" + key.name() + '"');
     }
+    if (isRunning(key)) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_STATE, "cannot drop active portal \"" + key.name() + '"');
+    }
     close(key);
+  }
+
+  private boolean isRunning(Key key) {
+    Numbered found = open.get(key);
+    return found != null && found.portal().isRunning();
   }
 
   private void close(Key key) {
@@ -213,9 +222,12 @@ public final class Portals implements OpenCursors {
         .toList();
   }
 
-  /** For CLOSE ALL. A paused call ends with its reader, and the unnamed portal may be running. */
+  /** For CLOSE ALL. A paused call ends with its reader, and a running portal is spared. */
   public void closeNamed() {
-    open.keySet().stream().filter(Key::isCursor).toList().forEach(this::closeUnpinned);
+    open.keySet().stream()
+        .filter(key -> key.isCursor() && !isRunning(key))
+        .toList()
+        .forEach(this::closeUnpinned);
   }
 
   public void closeAll() {

@@ -42,7 +42,9 @@ public record BodyReader(Session session, Planning planning) {
             session,
             item.routine().settings(),
             () -> {
-              checkBody(item);
+              if ("on".equals(session.settings().find("check_function_bodies"))) {
+                checkBody(item);
+              }
               return true;
             });
   }
