@@ -59,11 +59,16 @@ public record Endpoint(
 
   /**
    * For the statements of Turntable's own tools. A database's owner chooses its settings, and so
-   * could have them call that role's functions, or read the past.
+   * could have them call that role's functions, read the past, or fail.
    */
   public Endpoint forOwnStatements() {
     Map<String, String> fixed = new HashMap<>(settings);
-    fixed.put("options", "-c search_path= -c turntable.as_of=");
+    fixed.put(
+        "options",
+        "-c search_path= -c turntable.as_of= -c default_transaction_read_only=off"
+            + " -c default_transaction_isolation=read\\ committed -c statement_timeout=0"
+            + " -c idle_in_transaction_session_timeout=0 -c idle_session_timeout=0"
+            + " -c turntable.engine=auto");
     return new Endpoint(hosts, port, database, user, password, fixed);
   }
 

@@ -140,6 +140,26 @@ class PlantedCodeTest {
   }
 
   @Test
+  void noSettingOfADatabaseStopsTheDryRun() throws Exception {
+    for (String setting :
+        List.of(
+            "default_transaction_read_only = on",
+            "default_transaction_isolation = serializable",
+            "statement_timeout = 1",
+            "idle_session_timeout = 1",
+            "idle_in_transaction_session_timeout = 1")) {
+      admin.must("ALTER DATABASE " + database + " SET " + setting);
+    }
+    Shell.Result run =
+        Shell.run(
+            Map.of(),
+            ProcessCluster.command(
+                "migrate", "--dir=" + cluster.directory().root(), "--to=b", "--dry-run"));
+    admin.must("ALTER DATABASE " + database + " RESET ALL");
+    assertThat(run.output()).contains(database + ".public.t: ", "Nothing was moved");
+  }
+
+  @Test
   void theConsoleCallsOnlyBuiltInFunctionsAndStillReadsTriggers() throws Exception {
     putInTrigger("CREATE TABLE part PARTITION OF parts FOR VALUES IN (random())");
     shadowBuiltIns();
