@@ -7,10 +7,16 @@ import java.util.regex.Pattern;
 public final class SecretText {
   private static final Pattern URI = Pattern.compile("(?i)postgres(?:ql)?://");
 
-  /** It ends before the statement's first quote. The bounds keep the search linear. */
+  /**
+   * It ends before the statement's first quote. Any comment may hide the statement's first word.
+   * The bounds keep the search linear.
+   */
   private static final Pattern SUBSCRIPTION =
       Pattern.compile(
-          "(?i)\\b(?:create|alter)(?:\\s|/\\*[^*]*+\\*/|--.{0,200}+){1,50}+subscription\\b[^'\"$]*+");
+          "(?i)(?:\\b(?:create|alter|replace)\\s|\\*/|--.{0,200}+)\\s{0,200}+subscription\\b[^'\"$]*+");
+
+  /** For a statement whose first words are past recognition. */
+  private static final Pattern CONNECTION = Pattern.compile("(?i)\\bconnection\\s*+(?=e?['\"$])");
 
   private static final Pattern PASSWORD = Pattern.compile("(?i)password");
 
@@ -24,7 +30,7 @@ public final class SecretText {
 
   /** The offset from which it may be a connection string, or else its length. */
   static int connectionStart(String text) {
-    return Math.min(endOf(URI, text), endOf(SUBSCRIPTION, text));
+    return Math.min(endOf(URI, text), Math.min(endOf(SUBSCRIPTION, text), endOf(CONNECTION, text)));
   }
 
   private static int endOf(Pattern words, String text) {
