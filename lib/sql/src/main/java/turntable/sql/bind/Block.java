@@ -18,6 +18,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.WindowSpec;
 
 /** What one level of a query reads, and what its expressions ask to have computed before them. */
@@ -35,6 +36,9 @@ final class Block {
 
   /** For the id of each column that FROM makes, the name of its range. */
   final Map<Integer, String> inputs = new HashMap<>();
+
+  /** The joins being bound that have other items of FROM before them. */
+  final List<FromItem.Joined> laterJoins = new ArrayList<>(0);
 
   final List<KeyedTable> keyedTables = new ArrayList<>();
   final List<AggregateCall> aggregates = new ArrayList<>();

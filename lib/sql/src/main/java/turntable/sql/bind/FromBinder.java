@@ -86,14 +86,23 @@ final class FromBinder {
       case FromItem.Derived(var query, var lateral, var alias, var _) -> {
         Plan rows = QueryBinder.bind(query, scope.with(lateral ? before : List.of()));
         Plan plan = isSample(query) && scope.mayRunAgain() ? drawnOnce(rows) : rows;
+        if (isSample(query)) {
+          noteKeyOfSample(query, rows, plan.output());
+        }
         yield rows(plan, Range.aliased(alias, Field.of(plan.output())), lateral, scope);
       }
       case FromItem.FunctionRows functions -> SetFunctions.inFrom(functions, scope.with(before));
       case FromItem.Joined join -> {
         scope.binding().descend(1);
+        if (!before.isEmpty()) {
+          scope.block().laterJoins.add(join);
+        }
         Rows left = item(join.left(), before);
         Rows right =
             item(join.right(), Stream.concat(before.stream(), left.ranges().stream()).toList());
+        if (!before.isEmpty()) {
+          scope.block().laterJoins.removeLast();
+        }
         scope.binding().ascend(1);
         yield JoinBinder.bind(join, left, right, scope);
       }
@@ -105,6 +114,20 @@ final class FromBinder {
         && select.where() instanceof Expression.Infix drawn
         && drawn.right() instanceof Expression.FunctionCall share
         && share.name().name().equals(Sampling.SHARE);
+  }
+
+  private void noteKeyOfSample(Query sample, Plan rows, List<Column> columns) {
+    FromItem.Named table = (FromItem.Named) ((Query.Select) sample.body()).from().getFirst();
+    Plan source = rows;
+    while (!Plans.children(source).isEmpty()) {
+      source = Plans.children(source).getFirst();
+    }
+    // A WITH query may hide a table of its name.
+    Relation relation =
+        source instanceof Plan.Scan ? scope.binding().slots().findOrNull(table.name()) : null;
+    if (relation != null) {
+      noteKey(relation, columns, scope);
+    }
   }
 
   /** A statement has one sample, which is kept only if it may be read again. */
@@ -156,7 +179,7 @@ final class FromBinder {
                 : Slots.scan(slot, columns);
         if (binding.hasVersions()) {
           // The key determines the row's version too.
-          noteKey(stored, stored.uniqueKeys(), scan.output(), scope.block());
+          noteKey(relation, scan.output(), scope);
         }
         yield rows(
             scan,
@@ -190,13 +213,7 @@ final class FromBinder {
                   "the query of view \"" + relation.name() + "\" no longer has the view's columns")
               .with('H', "Drop the view, and make it again.");
         }
-        if (view.partition() != null) {
-          noteKey(
-              WriteTarget.definition(WriteTarget.tableOf(relation, binding)),
-              view.keys(),
-              plan.output(),
-              scope.block());
-        }
+        noteKey(relation, plan.output(), scope);
         List<Field> own = named(view.columns(), plan.output());
         yield rows(
             plan,
@@ -275,6 +292,19 @@ final class FromBinder {
     }
     return Range.ofRelation(relation, alias, Field.of(columns))
         .with(new Range.WholeRow(witness, false, false, relation, false));
+  }
+
+  /** Only a table or a partition has one. */
+  private static void noteKey(Relation relation, List<Column> columns, Scope scope) {
+    if (relation.definition() instanceof Definition.Table table) {
+      noteKey(table, table.uniqueKeys(), columns, scope.block());
+    } else if (relation.definition() instanceof Definition.View view && view.partition() != null) {
+      noteKey(
+          WriteTarget.definition(WriteTarget.tableOf(relation, scope.binding())),
+          view.keys(),
+          columns,
+          scope.block());
+    }
   }
 
   /** {@code own} are the keys of the table or partition that is read. */

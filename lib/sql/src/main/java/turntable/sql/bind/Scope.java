@@ -16,6 +16,7 @@ import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ColumnId;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
 
@@ -56,14 +57,28 @@ record Scope(
                 table, Field.of(binding.columns(WriteTarget.definition(table).columns())))));
   }
 
-  /** Whether this query may run for each row of an enclosing one, or each round of a recursion. */
+  /**
+   * Whether the item of FROM at hand may run for each row of an enclosing query or of earlier
+   * items, or for each round of a recursion.
+   */
   boolean mayRunAgain() {
-    for (Scope level = parent; level != null; level = level.parent) {
-      if (!level.ranges.isEmpty()) {
+    for (Scope level = this; level != null; level = level.parent) {
+      if ((level.parent != null && !level.parent.ranges.isEmpty())
+          || level.block.laterJoins.stream().anyMatch(Scope::hasLateral)) {
         return true;
       }
     }
     return tables != null && tables.isInRound();
+  }
+
+  /** A join runs as a whole for each row that one of its items reads. */
+  private static boolean hasLateral(FromItem item) {
+    return switch (item) {
+      case FromItem.Named _ -> false;
+      case FromItem.Derived derived -> derived.lateral();
+      case FromItem.FunctionRows _ -> true;
+      case FromItem.Joined join -> hasLateral(join.left()) || hasLateral(join.right());
+    };
   }
 
   Scope in(Clause place) {

@@ -31,7 +31,7 @@ public final class PlanCutter {
 
   /** {@code stored} has the roles of the slots that an engine is to read. */
   public Plan cut(Plan query, Set<Source.Role> stored) {
-    return new Cut(stored).of(query, Set.copyOf(query.output()));
+    return new Cut(stored, false).of(query, Set.copyOf(query.output()));
   }
 
   /** A draw from a sequence stays too, to keep its turn among those that routines make. */
@@ -43,8 +43,12 @@ public final class PlanCutter {
   private final class Cut {
     private final Set<Source.Role> stored;
 
-    Cut(Set<Source.Role> stored) {
+    /** Whether the plan may run many times in its statement. */
+    private final boolean repeats;
+
+    Cut(Set<Source.Role> stored, boolean repeats) {
       this.stored = stored;
+      this.repeats = repeats;
     }
 
     Plan of(Plan plan, Set<Column> needed) {
@@ -59,10 +63,12 @@ public final class PlanCutter {
                         new Plan.Assignment(
                             new Column(unusedId(plan), "row", SqlType.BOOL), Exprs.TRUE))
                     : Plans.passOn(columns)));
-        return new Plan.Scan(
-            sources.size() + parts.size() - 1,
-            IntStream.range(0, columns.size()).boxed().toList(),
-            columns);
+        Plan scan =
+            new Plan.Scan(
+                sources.size() + parts.size() - 1,
+                IntStream.range(0, columns.size()).boxed().toList(),
+                columns);
+        return repeats ? keptIfDrawn(plan, scan) : scan;
       }
       Plan node = lowered(plan);
       Set<Column> read = new HashSet<>(needed);
@@ -75,12 +81,38 @@ public final class PlanCutter {
         default -> {}
       }
       return Plans.mapExpressions(
-          Plans.mapChildren(node, child -> of(child, read)), this::inSubqueries);
+          Plans.mapChildren(node, child -> forChild(node, child).of(child, read)),
+          this::inSubqueries);
+    }
+
+    private Cut forChild(Plan node, Plan child) {
+      return (node instanceof Plan.Join join && join.lateral() && child.equals(join.right()))
+              || (node instanceof Plan.Recursive recursive && child.equals(recursive.step()))
+          ? new Cut(stored, true)
+          : this;
+    }
+
+    /** An engine runs a part anew for each scan, and would draw its shared rows again. */
+    private static Plan keptIfDrawn(Plan part, Plan scan) {
+      List<Integer> drawn = new ArrayList<>();
+      Plans.forEach(
+          part,
+          node -> {
+            if (node instanceof Plan.With with
+                && Plans.anyExpression(with.definition(), SavedSources::isVolatile)) {
+              drawn.add(with.id());
+            }
+          });
+      return drawn.isEmpty()
+          ? scan
+          : new Plan.With(
+              drawn.getFirst(), scan, new Plan.SharedScan(drawn.getFirst(), scan.output()));
     }
 
     private Expr inSubqueries(Expr expr) {
       return Exprs.mapSubquery(
-          Exprs.mapChildren(expr, this::inSubqueries), query -> cut(query, stored));
+          Exprs.mapChildren(expr, this::inSubqueries),
+          query -> new Cut(stored, true).of(query, Set.copyOf(query.output())));
     }
 
     /** Moves the work that needs no proxy toward the tables. */
