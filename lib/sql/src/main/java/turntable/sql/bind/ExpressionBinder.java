@@ -78,6 +78,9 @@ final class ExpressionBinder {
       if (before != null) {
         scope.binding().forms().noteClause(noted, ((Collate) expression).collation(), before);
       }
+      if (scope.binding().slots().isResolving()) {
+        scope.binding().slots().note(found -> found.madeRows().noteValue(expression, noted));
+      }
       return noted;
     } catch (SqlException e) {
       throw e.at(expression.position());

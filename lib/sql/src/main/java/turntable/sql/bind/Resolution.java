@@ -41,6 +41,11 @@ final class Resolution {
   private final Map<Long, Set<Integer>> columnsNamed = new LinkedHashMap<>();
   private final Map<Expr, Long> relationsOfValues = new HashMap<>();
   private final Set<Long> groupedByKey = new HashSet<>();
+  private final MadeRows madeRows = new MadeRows(this::twin);
+
+  MadeRows madeRows() {
+    return madeRows;
+  }
 
   /** The binder has taken one expression for another of the same spelling, and skips it. */
   void same(Expression skipped, Expression bound) {

@@ -164,7 +164,7 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
     return Scope.root(binding).overRowOf(table).in(Clause.CHECK).bind(part).type();
   }
 
-  private static void bindValue(
+  static void bindValue(
       Expression tree, @Nullable Relation table, @Nullable SqlType type, Scope root) {
     Expr value = (table == null ? root : root.overRowOf(table)).in(Clause.CHECK).bind(tree);
     if (type != null) {

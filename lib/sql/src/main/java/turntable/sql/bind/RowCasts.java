@@ -41,6 +41,7 @@ final class RowCasts {
     if (value instanceof Expr.Parameter parameter && Coercions.isUntyped(value)) {
       return relabelled(binding, binding.parameters().infer(parameter.index(), type), type);
     }
+    binding.slots().note(found -> found.madeRows().noteConversion(value, type));
     if (value instanceof Expr.Call(var function, var parts)) {
       if (Functions.isRow(function)) {
         return fieldByField(binding, parts, type, context);

@@ -64,6 +64,10 @@ public record StoredTree(byte[] bytes) {
     return (Expression) read(Parser::parseExpression);
   }
 
+  public boolean isQuery() {
+    return read(_ -> List.of()) instanceof Query;
+  }
+
   public Query query() {
     return (Query) read(Parser::parseQuery);
   }

@@ -468,7 +468,8 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
 
   /** A relation that is only named, as by a regclass or a row type, is not locked. */
   private static boolean uses(BoundStatement statement, long id) {
-    return statement.uses().stream().anyMatch(use -> use.relationId() == id)
+    return statement.uses().stream()
+            .anyMatch(use -> use.relationId() == id && use.privilege() != Privilege.USAGE)
         || statement.relations().stream().anyMatch(relation -> relation.id() == id);
   }
 

@@ -64,7 +64,7 @@ public final class Columns {
               "column \"" + name + "\" of relation \"" + table().name() + "\" already exists"));
       return;
     }
-    RowMakers.addField(table(), editor);
+    RowMakers.addFields(table(), 1, editor);
     Item table = table();
     TableDraft draft = TableDraft.of(editor, table);
     if (add.column().identity() != null

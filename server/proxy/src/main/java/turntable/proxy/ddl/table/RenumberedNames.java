@@ -41,7 +41,7 @@ final class RenumberedNames {
             names.newIds.keySet().stream()
                 .flatMap(id ->
                     Stream.concat(editor.entries().naming(id), editor.entries().dependents(id))),
-            names::following);
+            _ -> names::following);
   }
 
   private void note(Item old) {

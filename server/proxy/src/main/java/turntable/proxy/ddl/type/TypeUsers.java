@@ -3,6 +3,7 @@ package turntable.proxy.ddl.type;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
@@ -46,7 +47,7 @@ final class TypeUsers {
   }
 
   /** Changes each of these, and whatever has a copy of one that is a domain. */
-  public void followAll(Stream<Item> users, UnaryOperator<StoredObject> change) {
+  public void followAll(Stream<Item> users, Function<Item, UnaryOperator<StoredObject>> changes) {
     List<Long> ids =
         users
             .flatMap(user ->
@@ -60,7 +61,7 @@ final class TypeUsers {
             .toList();
     for (long id : ids) {
       Item user = editor.get(id);
-      follow(user, change);
+      follow(user, changes.apply(user));
       if (user.partition() != null) {
         editor.noteRepartitioned(PartitionTree.of(user, editor.entries()).table());
       }

@@ -15,6 +15,7 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.proxy.ddl.option.ViewOptions;
+import turntable.proxy.ddl.table.RowMakers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -226,7 +227,10 @@ public final class Views {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change collation of a view column");
     }
-    editor.replace(old, old.rel().with(view));
+    if (view.columns().size() > before.size()) {
+      RowMakers.addFields(old, view.columns().size() - before.size(), editor);
+    }
+    editor.replace(editor.get(old.id()), old.rel().with(view));
   }
 
   /** An earlier release may have stored the default for a collation that it did not derive. */
