@@ -61,10 +61,10 @@ final class ShownSnapshots {
 
   private Stream<TableHead> heads(List<Long> tableIds) {
     long[] ids = tableIds.stream().mapToLong(id -> id).toArray();
-    return Transport.await(cluster.catalog.readPoint(ids, TableHistory.deadline()))
-        .tables()
-        .values()
-        .stream();
+    // A read point is shared with other callers, so it may have their tables too.
+    Map<Long, TableHead> heads =
+        Transport.await(cluster.catalog.readPoint(ids, TableHistory.deadline())).tables();
+    return tableIds.stream().flatMap(id -> Stream.ofNullable(heads.get(id)));
   }
 
   private Optional<Known> shownAt(TableHead head) {

@@ -13,6 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.Polling;
 import turntable.system.TextRows;
 import turntable.system.ToleratesPauses;
+import turntable.system.transactions.Client;
 
 /** What readers get while a source changes its columns, stops its table, or loses a file. */
 @ToleratesPauses
@@ -49,6 +50,29 @@ final class FollowedTablesTest extends ClusterWithLake {
       lake.run("put('stops/1.parquet', batch(1))");
       adoptFolder("stops");
       assertThat(query(count)).isEqualTo("20");
+    }
+  }
+
+  /** Looks that run together share a read point, which then has all their tables. */
+  @Test
+  void tablesThatStopTogetherAllStayRefused() throws Exception {
+    List<String> tables = List.of("crowd_a", "crowd_b", "crowd_c", "crowd_d", "crowd_e", "crowd_f");
+    for (String table : tables) {
+      lake.run("put('%s/0.parquet', batch(0))", table);
+      adoptFolder(table);
+    }
+    for (String table : tables) {
+      Files.writeString(directory.resolve(table + "/1.parquet"), "not a Parquet file");
+    }
+    // Each proxy hears of a stop at its own time, within a second, so one is asked throughout.
+    try (Client reader = new Client(cluster.connect())) {
+      for (String table : tables) {
+        Polling.until(() -> reader.run("TABLE " + table).equals("error 55000"));
+      }
+      for (int round = 0; round < 10; round++) {
+        Thread.sleep(300);
+        assertThat(tables).map(table -> reader.run("TABLE " + table)).containsOnly("error 55000");
+      }
     }
   }
 
