@@ -16,6 +16,13 @@ import turntable.sql.function.ScalarFunction;
  * statements have none.
  */
 public final class ConstantErrors {
+  /** Sees each call before it is made, and may throw to end the check. */
+  public interface Guard {
+    Guard NONE = (_, _) -> {};
+
+    void beforeCall(ScalarFunction function, @Nullable Object[] arguments);
+  }
+
   /** The columns that something reads. PostgreSQL never looks at the expression of any other. */
   private final Set<Integer> used = new HashSet<>();
 
@@ -41,15 +48,19 @@ public final class ConstantErrors {
 
   /** Throws the error of the first constant that fails. */
   public void raise(List<@Nullable Object> parameters) {
+    raise(parameters, Guard.NONE);
+  }
+
+  public void raise(List<@Nullable Object> parameters, Guard guard) {
     for (Expr suspect : suspects) {
-      raise(suspect, parameters);
+      raise(suspect, parameters, guard);
     }
   }
 
-  private void raise(Expr expr, List<@Nullable Object> parameters) {
+  private void raise(Expr expr, List<@Nullable Object> parameters, Guard guard) {
     List<Plan> subqueries = new ArrayList<>();
-    addSubqueries(new Folding(parameters, UnaryOperator.identity()).apply(expr), subqueries);
-    subqueries.forEach(query -> forEachUsed(query, inner -> raise(inner, parameters)));
+    addSubqueries(new Folding(parameters, guard).apply(expr), subqueries);
+    subqueries.forEach(query -> forEachUsed(query, inner -> raise(inner, parameters, guard)));
   }
 
   /**

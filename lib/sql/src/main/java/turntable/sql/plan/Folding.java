@@ -54,6 +54,8 @@ public final class Folding {
   /** Null unless every function is to be called, and not only those that a planner would call. */
   private @Nullable Environment environment;
 
+  private ConstantErrors.Guard guard = ConstantErrors.Guard.NONE;
+
   /** The size of the values that it has worked out and still holds. */
   private long heldBytes;
 
@@ -61,6 +63,11 @@ public final class Folding {
   Folding(@Nullable List<@Nullable Object> parameters, UnaryOperator<Plan> subqueries) {
     this.parameters = parameters;
     this.subqueries = subqueries;
+  }
+
+  Folding(List<@Nullable Object> parameters, ConstantErrors.Guard guard) {
+    this(parameters, UnaryOperator.identity());
+    this.guard = guard;
   }
 
   /** The query without what its constants make needless. */
@@ -228,10 +235,12 @@ public final class Folding {
         operation(
             call,
             function.strict(),
-            values ->
-                function
-                    .body()
-                    .apply(values, Objects.requireNonNullElse(environment, FixedZone.UTC)));
+            values -> {
+              guard.beforeCall(function, values);
+              return function
+                  .body()
+                  .apply(values, Objects.requireNonNullElse(environment, FixedZone.UTC));
+            });
     return folded.known() == Knowledge.GIVEN_PARAMETERS && !function.isTotal()
         ? new Folded(folded.expr(), folded.known(), null, true)
         : folded;

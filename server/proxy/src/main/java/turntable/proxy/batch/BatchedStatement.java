@@ -85,7 +85,7 @@ abstract sealed class BatchedStatement permits BatchedRead, BatchedWrite {
     }
     inZone = cleared;
     requireNoQueue();
-    decision.model.constantErrors().raise(part.arguments);
+    decision.model.constantErrors().raise(part.arguments, CheapCalls::require);
     parameters = turntable.engineapi.Values.encode(part.arguments);
   }
 

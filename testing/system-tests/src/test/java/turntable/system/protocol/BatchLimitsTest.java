@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.ReadBatch;
 import turntable.engineapi.WriteBatch;
@@ -87,9 +88,13 @@ final class BatchLimitsTest {
     void play() throws IOException;
   }
 
+  private static int batches() {
+    return BATCHES.stream().mapToInt(AtomicInteger::get).sum();
+  }
+
   private static void repeatUntilBatched(Exchange exchange) throws IOException {
     BATCHES.forEach(count -> count.set(0));
-    for (int i = 0; BATCHES.stream().mapToInt(AtomicInteger::get).sum() < 2; i++) {
+    for (int i = 0; batches() < 2; i++) {
       assertThat(i).as("runs before a batch").isLessThan(500);
       exchange.play();
     }
@@ -125,6 +130,43 @@ final class BatchLimitsTest {
     ask(client, query("SET statement_timeout = 300"));
     byte[] costly = bind("", "", 0, "a".repeat(3_000) + "cb", "^(a*)*(a*)\\1\\2b");
     assertThat(ask(client, parse("", sql), costly, execute("", 0), SYNC)).contains("E 57014");
+  }
+
+  /** A hash, or the reading of a long number, is one step that nothing can end. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          SELECT id FROM t WHERE id = 1 AND v::text = crypt($1, $2) ; $2a$04$abcdefghijklmnopqrstuu ; 1
+          UPDATE t SET v = length(repeat($1, $2)) WHERE id = 1 ; 9 ; 1
+          SELECT id FROM t WHERE id = 1 AND v < ($1::text || $2::text)::numeric ; 1 ; 9000
+          """)
+  void onlyCheapWorkOnShortValuesIsDoneInABatch(String sql, String value, int times)
+      throws IOException {
+    ask(client, query("DROP EXTENSION IF EXISTS pgcrypto"));
+    ask(client, query("CREATE EXTENSION pgcrypto; SET turntable.result_cache = off"));
+    repeatUntilBatched(
+        () -> ask(client, parse("", sql), bind("", "", 0, "1", null), execute("", 0), SYNC));
+    BATCHES.forEach(count -> count.set(0));
+    for (int i = 0; i < 20; i++) {
+      byte[] costly = bind("", "", 0, "1", value.repeat(times));
+      assertThat(ask(client, parse("", sql), costly, execute("", 0), SYNC))
+          .noneMatch(reply -> reply.startsWith("E"));
+    }
+    assertThat(batches()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT v FROM t WHERE id = $1::text::int + 1 AND v::text <> lower(trim($2))",
+        "UPDATE t SET v = round($1::numeric / 3) + length($2::text::varchar(9) || 'x') WHERE id = 1"
+      })
+  void plainCastsAndArithmeticStayInBatches(String sql) throws IOException {
+    ask(client, query("SET turntable.result_cache = off"));
+    repeatUntilBatched(
+        () -> compare(parse("", sql), bind("", "", 0, "1", "X"), execute("", 0), SYNC));
   }
 
   @Test

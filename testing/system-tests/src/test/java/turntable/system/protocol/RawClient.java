@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.SocketFactoryFactory;
 import turntable.client.Endpoint;
 import turntable.system.EmbeddedCluster;
@@ -125,11 +126,15 @@ final class RawClient implements AutoCloseable {
   }
 
   /** With parameters as text. */
-  static byte[] bind(String portal, String statement, int resultFormat, String... parameters) {
+  static byte[] bind(
+      String portal, String statement, int resultFormat, @Nullable String... parameters) {
     List<Object> fields =
         new ArrayList<>(List.of(portal, statement, (short) 0, (short) parameters.length));
     for (String parameter : parameters) {
-      fields.addAll(List.of(parameter.length(), parameter.getBytes(StandardCharsets.ISO_8859_1)));
+      fields.addAll(
+          parameter == null
+              ? List.of(-1)
+              : List.of(parameter.length(), parameter.getBytes(StandardCharsets.ISO_8859_1)));
     }
     fields.addAll(List.of((short) 1, (short) resultFormat));
     return message('B', fields.toArray());
