@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.ProcessCluster;
 import turntable.system.TextRows;
 
@@ -54,6 +55,21 @@ class PlannedStopsTest {
       assertThatThrownBy(() -> TextRows.of(client, "FETCH ALL FROM bad"))
           .isInstanceOfSatisfying(
               SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("22012"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "stop-ends-transaction", withExceptions = SQLException.class)
+  void aTransactionOutlastsTheWaitOfAStop() throws Exception {
+    try (ProcessCluster cluster = start()) {
+      cluster.turntable("node", "stop", "proxy-2").checked();
+      try (Connection shared = cluster.connect();
+          Statement statement = shared.createStatement()) {
+        cluster.turntable("node", "start", "proxy-2").checked();
+        statement.execute("BEGIN; CREATE TABLE t (a int)");
+        cluster.turntable("node", "stop", "proxy-1", "--wait", "1");
+        statement.execute("COMMIT");
+      }
     }
   }
 

@@ -365,6 +365,36 @@ class ClusterSimulationTest {
   }
 
   @Test
+  @ExpectedToFail(value = "two-holders", withExceptions = KnownIssue.class)
+  void onlyOneOfTwoRivalsIsToldThatItHasALock() throws Exception {
+    assertOutcome("holders", "1 answered", "2 answered");
+  }
+
+  @Test
+  @ExpectedToFail(value = "pieces-behind-client", withExceptions = KnownIssue.class)
+  void piecesWaitOutAClientAtTheirSecondWriter() throws Exception {
+    assertOutcome("pieces", "[1]", "[1, 40001]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "refused-backlog", withExceptions = KnownIssue.class)
+  void aRowWithRoomToSpareRefusesNoneOfItsBacklog() throws Exception {
+    assertOutcome("row", "[1]", "[1, 40001]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "starved-writer", withExceptions = KnownIssue.class)
+  void aStarvedMachineGivesUpItsBusyTable() throws Exception {
+    assertOutcome("starved", "moved", "kept");
+  }
+
+  private void assertOutcome(String name, String right, String known) throws Exception {
+    String report = String.join("\n", simulate(OpenIssues.class, 0, 1, name));
+    assertThat(report).isIn(name + ": " + right, name + ": " + known);
+    KnownIssue.shownBy(() -> assertThat(report).isEqualTo(name + ": " + right));
+  }
+
+  @Test
   void aSlowQueueStarvesNoPieceAndWastesNoTurn() throws Exception {
     assertThat(simulate(SlowQueues.class, 0, 2))
         .containsExactly(

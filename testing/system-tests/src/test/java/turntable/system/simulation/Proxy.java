@@ -54,7 +54,7 @@ final class Proxy {
                 ENDPOINT.user(),
                 ENDPOINT.password(),
                 "cluster",
-                Cluster.isFullSize() ? 1_000 : 100,
+                Integer.getInteger("simulation.connections", Cluster.isFullSize() ? 1_000 : 100),
                 null));
     acceptor = acceptorOf(field(node, "listener"));
   }

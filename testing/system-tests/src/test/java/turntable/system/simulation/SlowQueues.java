@@ -117,7 +117,7 @@ public final class SlowQueues {
         + crowd.stream().map(CompletableFuture::join).distinct().toList();
   }
 
-  private static List<Client> loggedIn(Testbed bed, int proxy, int count) {
+  static List<Client> loggedIn(Testbed bed, int proxy, int count) {
     List<Client> clients = Stream.generate(() -> bed.client(proxy)).limit(count).toList();
     clients.forEach(client -> client.run(""));
     return clients;
