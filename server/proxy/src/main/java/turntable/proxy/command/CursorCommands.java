@@ -217,6 +217,9 @@ public final class CursorCommands {
 
   private static RowSource rows(Cursor cursor, Statement.Direction direction, long count) {
     if (count == 0 && direction != Statement.Direction.ABSOLUTE) {
+      if (direction == Statement.Direction.BACKWARD) {
+        cursor.refuseIfOnlyForward();
+      }
       return cursor.isOnRow() ? relative(cursor, 0) : () -> null;
     }
     return switch (direction) {

@@ -141,14 +141,20 @@ public final class Cursor {
     return rows == null ? null : zones.applyTo(rows);
   }
 
-  /** Moves back one row and returns it; null at the start. */
-  public @Nullable Chunk backward() {
-    unsettled = true;
+  /** PostgreSQL refuses a backward fetch even if it is of no rows. */
+  public void refuseIfOnlyForward() {
     if (scrolling == Scrolling.NEVER) {
+      unsettled = true;
       throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
           .with('H', "Declare it with SCROLL option to enable backward scan.");
     }
+  }
+
+  /** Moves back one row and returns it; null at the start. */
+  public @Nullable Chunk backward() {
+    refuseIfOnlyForward();
+    unsettled = true;
     if (!scrolls()) {
       throw SqlException.unsupported("moving backward in a cursor that was not declared SCROLL");
     }

@@ -693,12 +693,12 @@ public final class DriftGuard implements AutoCloseable {
 
   /** Whether one of its tables is set to have every statement compared first. */
   public boolean verifies(Statement statement) {
-    return verifies(statement.tableIds(), quarantines.current());
+    return verifies(statement.sourceIds(), quarantines.current());
   }
 
   /** The same under a transaction's own entries. */
   public static boolean verifies(Statement statement, Entries entries) {
-    return verifies(statement.tableIds(), Quarantines.in(entries));
+    return verifies(statement.sourceIds(), Quarantines.in(entries));
   }
 
   private static boolean verifies(long[] tableIds, Quarantine quarantine) {

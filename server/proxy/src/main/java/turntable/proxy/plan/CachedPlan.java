@@ -313,11 +313,15 @@ public final class CachedPlan {
     // So that it is never taken for a keyed write, and runs early or twice.
     CachedPlan plan = new CachedPlan(new StatementText.Plain(text), whole.asVolatile(), names);
     IntFunction<CachedPlan> numbered =
-        i ->
-            new CachedPlan(
-                new StatementText.Step(text, whole.parameters().size(), i),
-                bound.statement(i),
-                names);
+        i -> {
+          CachedPlan step =
+              new CachedPlan(
+                  new StatementText.Step(text, whole.parameters().size(), i),
+                  bound.statement(i),
+                  names);
+          step.statement().bePartOf(plan.statement());
+          return step;
+        };
     plan.steps =
         IntStream.range(0, bound.steps().size())
             .mapToObj(i -> {

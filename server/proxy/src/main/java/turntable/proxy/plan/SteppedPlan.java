@@ -41,6 +41,9 @@ public record SteppedPlan(
                   ? CachedPlan.inPieces(form, step, names)
                   : new CachedPlan(form, step, names));
     }
+    plans.stream()
+        .flatMap(Stream::ofNullable)
+        .forEach(step -> step.statement().bePartOf(whole.statement()));
     return new SteppedPlan(
         rows,
         requireNonNull(plans.get(RowSteps.FIND)),

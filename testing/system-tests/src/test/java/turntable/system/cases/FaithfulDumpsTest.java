@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
@@ -140,8 +141,6 @@ class FaithfulDumpsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE t ADD z int",
-        "ALTER TABLE t DROP y",
         "CREATE INDEX ON t ((ROW(x, y)::t IS NULL))",
         "CREATE DOMAIN d AS int CHECK (NULL::t IS NULL)"
       })
@@ -149,6 +148,18 @@ class FaithfulDumpsTest {
     try (Database source = new Database(CLUSTER, "faithful_source")) {
       source.client.must("CREATE TABLE t (x int, y int); CREATE VIEW v AS SELECT '(1,2)'::t::text");
       assertThat(source.client.run(change)).isEqualTo("error 0A000");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALTER TABLE t ADD z int, '(1,2,)'", "ALTER TABLE t DROP y, (1)"})
+  void aStoredCastToARowFollowsItsColumnsIntoADump(String change, String row) throws Exception {
+    try (Database source = new Database(CLUSTER, "faithful_source");
+        Database copy = new Database(CLUSTER, "faithful_copy")) {
+      source.client.must("CREATE TABLE t (x int, y int); CREATE VIEW v AS SELECT '(1,2)'::t::text");
+      assertThat(source.client.must(change, "TABLE v")).isEqualTo(row);
+      restore(dump(source.name, "--schema-only"), copy.name);
+      assertThat(copy.client.must("TABLE v")).isEqualTo(row);
     }
   }
 

@@ -78,6 +78,20 @@ class VerifiedPartitionsTest {
   }
 
   @Test
+  void aTableThatIsVerifiedWhileItIsBeingAttachedStaysSo() throws SQLException {
+    sql.run("BEGIN; " + ATTACH);
+
+    try (Sql administrator = new Sql(cluster.connect())) {
+      administrator.run("CALL turntable.verify_table('public', 'early', true)");
+    }
+    if (sql.answer("COMMIT").equals("error 40001")) {
+      sql.run(ATTACH);
+    }
+
+    assertThat(sql.run(VERIFIED)).isEqualTo("public.payments");
+  }
+
+  @Test
   void itUndoesNoOtherChangeOfWhatIsVerified() throws SQLException {
     sql.run("CREATE TABLE other (id int)");
     verify("early");

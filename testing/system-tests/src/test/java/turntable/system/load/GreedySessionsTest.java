@@ -110,9 +110,11 @@ class GreedySessionsTest {
   @ExpectedToFail(value = "kept-definitions", withExceptions = AssertionError.class)
   void definitionsThatWereReplacedAfterItsSnapshot() throws SQLException {
     try (Client other = new Client(EmbeddedCluster.shared().connect(), "other")) {
-      String create =
-          "CREATE OR REPLACE FUNCTION greedy_%d() RETURNS text LANGUAGE sql AS $$SELECT '%s'$$";
-      IntStream.range(0, 10).forEach(i -> other.must(create.formatted(i, "x".repeat(1_000_000))));
+      IntStream.range(0, 10)
+          .forEach(i ->
+              other.must(
+                  "CREATE OR REPLACE FUNCTION greedy_%d() RETURNS text LANGUAGE sql AS $$SELECT '%s'$$"
+                      .formatted(i, "x".repeat(1_000_000))));
       client.must(
           "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM pg_proc");
       IntStream.range(0, 10).forEach(i -> other.must("DROP FUNCTION greedy_" + i));

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl.table;
 
+import turntable.catalog.api.EntryChange;
 import turntable.controlapi.Quarantine;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
@@ -12,7 +13,10 @@ final class Verification {
 
   static void passOn(Item from, Item to, Editor editor) {
     Item record = editor.entries().byName(Quarantine.TYPE.name(Quarantine.KEY));
+    // Unless this commits only on the same record, a table that is verified meanwhile would be
+    // lost.
     if (record == null) {
+      editor.workspace().stage(new EntryChange.RequireFree(Quarantine.TYPE.name(Quarantine.KEY)));
       return;
     }
     Quarantine quarantine = Quarantine.TYPE.read(record.entry());
@@ -27,6 +31,8 @@ final class Verification {
                   SqlState.SUCCESSFUL_COMPLETION,
                   "table \"%s\" is now verified against engine A, as \"%s\" was"
                       .formatted(to.name(), from.name())));
+    } else {
+      editor.workspace().stage(new EntryChange.Require(record.id(), record.entry().definedAt()));
     }
   }
 }

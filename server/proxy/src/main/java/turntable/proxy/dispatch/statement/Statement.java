@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
@@ -46,6 +47,7 @@ public final class Statement {
   private final Map<ZoneId, Object> notes;
   private final AtomicReference<@Nullable Object> counts;
   private final Odds earlyOdds = new Odds();
+  private volatile @Nullable Statement whole;
   private volatile @Nullable Boolean keyed;
   private volatile @Nullable KeyRead keyRead;
   private volatile @Nullable SerialInserts serials;
@@ -179,6 +181,19 @@ public final class Statement {
   /** The stored tables that it reads or writes. The array must not be changed. */
   public long[] tableIds() {
     return tableIds;
+  }
+
+  /** For a step, which may get the rows of that statement's tables as parameters. */
+  public void bePartOf(Statement clients) {
+    whole = clients;
+  }
+
+  /** The tables whose rows it may compute with. */
+  public long[] sourceIds() {
+    Statement clients = whole;
+    return clients == null
+        ? tableIds
+        : LongStream.concat(LongStream.of(tableIds), LongStream.of(clients.tableIds)).toArray();
   }
 
   /** What a table's history shows for this statement's commits. */
