@@ -369,7 +369,8 @@ public final class RetryBudget implements AutoCloseable {
     if (answered && computed > SLICE_NANOS) {
       noteGettingOn();
     }
-    attemptNanos = worked - beyond;
+    // An engine's clock of work can step back as a thread changes carriers.
+    attemptNanos = Math.max(0, worked - beyond);
     workedNanos = answered ? attemptNanos : 0;
     computedNanos = Math.clamp(surely(computed) - beyond, 0, workedNanos);
   }

@@ -22,6 +22,14 @@ class RetryBudgetTest {
   }
 
   @Test
+  void anEnginesTimeBelowZeroCountsAsNone() {
+    RetryBudget budget = new RetryBudget();
+    Deadline first = budget.deadline();
+    budget.noteAttempt(-3_000, -3_000, true);
+    assertThat(budget.deadline()).isEqualTo(first);
+  }
+
+  @Test
   void shortWaitsAddUp() {
     RetryBudget budget = new RetryBudget();
     budget.excuse(TimeLimits.DOUBTED.toNanos());
