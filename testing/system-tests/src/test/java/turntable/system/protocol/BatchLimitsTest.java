@@ -138,19 +138,18 @@ final class BatchLimitsTest {
       delimiter = ';',
       textBlock =
           """
-          SELECT id FROM t WHERE id = 1 AND v::text = crypt($1, $2) ; $2a$04$abcdefghijklmnopqrstuu ; 1
-          UPDATE t SET v = length(repeat($1, $2)) WHERE id = 1 ; 9 ; 1
-          SELECT id FROM t WHERE id = 1 AND v < ($1::text || $2::text)::numeric ; 1 ; 9000
+          SELECT id FROM t WHERE id = 1 AND v::text = crypt($1, $2) ; $2a$04$abcdefghijklmnopqrstuu
+          UPDATE t SET v = length(repeat($1, $2)) WHERE id = 1 ; 9
+          SELECT id FROM t WHERE id = 1 AND v < $2::numeric / $1::numeric ; 1e20000
           """)
-  void onlyCheapWorkOnShortValuesIsDoneInABatch(String sql, String value, int times)
-      throws IOException {
+  void onlyCheapWorkOnShortValuesIsDoneInABatch(String sql, String value) throws IOException {
     ask(client, query("DROP EXTENSION IF EXISTS pgcrypto"));
     ask(client, query("CREATE EXTENSION pgcrypto; SET turntable.result_cache = off"));
     repeatUntilBatched(
         () -> ask(client, parse("", sql), bind("", "", 0, "1", null), execute("", 0), SYNC));
     BATCHES.forEach(count -> count.set(0));
     for (int i = 0; i < 20; i++) {
-      byte[] costly = bind("", "", 0, "1", value.repeat(times));
+      byte[] costly = bind("", "", 0, "1", value);
       assertThat(ask(client, parse("", sql), costly, execute("", 0), SYNC))
           .noneMatch(reply -> reply.startsWith("E"));
     }
