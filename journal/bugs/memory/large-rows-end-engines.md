@@ -18,7 +18,10 @@ Pages of adopted files were counted, but only those of a statement's largest sca
 **Failed tries.** The first version still ended the test's process in two ways. A page of small rows kept each large value that newer layers had laid over it, after those rows had been handed on.
 And each level of a merge in halves put the large rows of two pages into one, so pages doubled.
 
-**Cost.** A scan that holds over 512 kB of pages now takes a turn, as other heavy statements do. A node's first parallel scan of very large pages may get `40001`, and later ones use fewer threads.
+**What that caused.** At first a scan took a turn from 512 kB of pages on, which one ordinary page passes. A model tester showed a read of five rows waiting 6 s and getting `40001` beside twelve reports.
+Up to 6 MB are now counted without a turn, while the account has room. `WorkMemoryTest.aShortReadOfOrdinaryPagesIsCountedAndTakesNoTurn` failed without that.
+
+**Cost.** A scan that holds over 6 MB of pages takes a turn, as other heavy statements do. A node's first parallel scan of very large pages may get `40001`, and later ones use fewer threads.
 Many large pages whose keys interleave get `53200` until upkeep has merged them. Speed was not measured. No format changes.
 
 **Not done.** Nothing slows writers when upkeep falls behind. Runs that pile up now cost time, and no longer memory for each.

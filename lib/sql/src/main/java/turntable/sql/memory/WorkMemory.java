@@ -25,6 +25,9 @@ public final class WorkMemory {
   private static final ScopedValue<WorkMemory> CURRENT = ScopedValue.newInstance();
   private static final String PURPOSE = "this statement";
 
+  /** Two copies of the largest ordinary page, what is read ahead, and some small layers. */
+  private static final long LIGHT_PAGES_BYTES = 6 << 20;
+
   /** The batches in flight, as a part of a turn. An open cursor keeps this much. */
   private static final int TURNS_PER_WORKING_SET = 16;
 
@@ -64,6 +67,10 @@ public final class WorkMemory {
 
   private @Nullable Map<Maker, Made> valuesByMaker;
   private @Nullable Map<Object, Long> pagesByReader;
+
+  /** The part of the pages that was had without a turn. */
+  private @Nullable Charge lightPages;
+
   private @Nullable Habit habit;
   private RecentStarts.@Nullable Start recent;
   private boolean hadTurn;
@@ -408,13 +415,33 @@ public final class WorkMemory {
       pagesByReader = new HashMap<>();
     }
     long more = bytes - pagesByReader.getOrDefault(reader, 0L);
-    if (more > 0) {
+    if (more > 0 && !holdLightly(more)) {
       require(more);
     }
     pages += more;
     pagesByReader.compute(reader, (_, _) -> bytes == 0 ? null : bytes);
     if (more < 0) {
+      freeLightPagesAbove(pages);
       trim();
+    }
+  }
+
+  /** Ordinary pages count, but make no short read wait for a turn while the account has room. */
+  private boolean holdLightly(long more) {
+    if (heavy || pages + more > LIGHT_PAGES_BYTES) {
+      return false;
+    }
+    lightPages = lightPages != null ? lightPages : account.open(PURPOSE);
+    return lightPages.addIfRoom(more);
+  }
+
+  private long lightPageBytes() {
+    return lightPages == null ? 0 : lightPages.bytes();
+  }
+
+  private void freeLightPagesAbove(long bytes) {
+    if (lightPages != null && lightPages.bytes() > bytes) {
+      lightPages.remove(lightPages.bytes() - bytes);
     }
   }
 
@@ -447,6 +474,7 @@ public final class WorkMemory {
     levelScratch = 0;
     valuesByMaker = null;
     pages = 0;
+    freeLightPagesAbove(0);
     pagesByReader = null;
     habit = null;
     hadTurn = false;
@@ -512,7 +540,12 @@ public final class WorkMemory {
   }
 
   private long inUse() {
-    return state + values + scratch + pages + (hadTurn ? turnBytes() / TURNS_PER_WORKING_SET : 0);
+    return state
+        + values
+        + scratch
+        + pages
+        - lightPageBytes()
+        + (hadTurn ? turnBytes() / TURNS_PER_WORKING_SET : 0);
   }
 
   private void takeTurn(boolean halted) {

@@ -41,6 +41,20 @@ class WorkMemoryTest {
   }
 
   @Test
+  void aShortReadOfOrdinaryPagesIsCountedAndTakesNoTurn() {
+    account.open("other work").add(100 * MB);
+    WorkMemory read = impatient();
+    read.holdPages(this, 4 * MB);
+    read.hold(100_000);
+    assertThat(account.used()).isEqualTo(104 * MB);
+    assertThatThrownBy(() -> read.holdPages(this, 8 * MB)).hasMessage("it waited");
+    read.holdPages(this, MB);
+    assertThat(account.used()).isEqualTo(101 * MB);
+    read.finish();
+    assertThat(account.used()).isEqualTo(100 * MB);
+  }
+
+  @Test
   void eachWaitEndsWithItsStatementsAllowance() {
     account.open("other work").add(100 * MB);
     AtomicInteger waits = new AtomicInteger();

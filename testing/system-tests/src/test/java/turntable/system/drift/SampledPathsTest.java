@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.proxy.plan.Shortcut;
 import turntable.system.EmbeddedCluster;
 import turntable.system.simulation.InVirtualTime;
@@ -137,6 +138,14 @@ class SampledPathsTest {
       sql.run(job.setUp().replace("@", table));
     }
     assertThatFirstSampleFinds(job);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unsampled-schema-changes", withExceptions = AssertionError.class)
+  void aTransactionThatHasMadeATemporaryTableIsSampled() throws Exception {
+    assertThatFirstSampleFinds(
+        new Job(
+            "job", "", "BEGIN", TEMPORARY + " ON COMMIT DROP", INSERT, CHARGE, DELETE, "COMMIT"));
   }
 
   @Test
