@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -33,6 +35,8 @@ import turntable.sql.SqlState;
 final class LaterFiles {
   /** S3 refuses a client whose clock is further off than this. */
   static final Duration CLOCKS_DIFFER = Duration.ofMinutes(15);
+
+  private static final Pattern NUMBERED = Pattern.compile("/v?([0-9]{1,7})[-.][^/]*$");
 
   /** About 10 MB. */
   private static final int MAX_VERDICTS = 100_000;
@@ -60,12 +64,13 @@ final class LaterFiles {
     if (files.stream().noneMatch(file -> placeOf(file).equals(place))) {
       files = metadataIn(folder, store, Instant.MIN);
     }
+    Dated adopted =
+        files.stream().filter(file -> placeOf(file).equals(place)).findFirst().orElse(null);
     return files.stream()
         .filter(file -> !placeOf(file).equals(place) && !earlier.contains(placeOf(file)))
         .sorted(comparing(Dated::writtenAt).thenComparing(LaterFiles::placeOf).reversed())
-        .map(Dated::entry)
-        .filter(file -> isLater(file, own, store, host))
-        .map(ForeignStore.Entry::location)
+        .filter(file -> isLater(file, adopted, own, store, host))
+        .map(file -> file.entry().location())
         .findFirst()
         .orElse(null);
   }
@@ -120,7 +125,8 @@ final class LaterFiles {
   }
 
   private boolean isLater(
-      ForeignStore.Entry file, TableMetadata own, ForeignStore store, Host host) {
+      Dated dated, @Nullable Dated adopted, TableMetadata own, ForeignStore store, Host host) {
+    ForeignStore.Entry file = dated.entry();
     long key =
         Fingerprint.of(
             Stream.of(own.metadataFileLocation(), own.lastUpdatedMillis(), own.uuid(), file)
@@ -133,12 +139,22 @@ final class LaterFiles {
         if (e.state() != SqlState.DATA_CORRUPTED) {
           throw e;
         }
-        // It may be half written.
-        known = true;
+        // It may be half written, unless a writer left it behind before the adopted one.
+        known = adopted == null || !precedes(dated, adopted);
       }
       verdicts.put(key, known);
     }
     return known;
+  }
+
+  /** A copy changes times, and a writer may number afresh, so both must agree. */
+  private static boolean precedes(Dated file, Dated other) {
+    Matcher number = NUMBERED.matcher(file.entry().location());
+    Matcher otherNumber = NUMBERED.matcher(other.entry().location());
+    return file.writtenAt().isBefore(other.writtenAt())
+        && number.find()
+        && otherNumber.find()
+        && Integer.parseInt(number.group(1)) < Integer.parseInt(otherNumber.group(1));
   }
 
   /** Whether the log of {@code later} has the file of {@code earlier}, under whatever name. */

@@ -117,6 +117,12 @@ public record TakeOver(Cluster cluster, boolean tags, boolean dryRun) {
     }
     SourceState now = requireStill(adoption, state);
     requireNone(cluster.memory.during(host -> start.traces().unfinishedFile(now, host)));
+    // Spark empties a folder long before its tasks make the files that show a job.
+    if (now instanceof FolderState folder && folder.listing().files().isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE,
+          "its folder holds no Parquet file, as when a job has begun to overwrite it; let the job end, or replace the table with a new one if it is meant to be empty");
+    }
     if (adoption.kind() == Adoption.Kind.METADATA_FILE) {
       LaterFiles.requireNoLaterData(now, () -> cluster.tables.snapshotOf(stored, false));
     }

@@ -1,12 +1,16 @@
 package turntable.lake.source;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import turntable.blob.BlobException;
 import turntable.blob.ForeignStore;
 import turntable.blob.ForeignStore.Entry;
 import turntable.lake.Fact;
@@ -30,6 +35,7 @@ import turntable.parquet.Host;
 import turntable.parquet.ParquetFile;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.SqlType;
 
 /**
  * A folder of Parquet files, perhaps with Hive's partitions, described from its listing and the
@@ -37,6 +43,12 @@ import turntable.sql.SqlState;
  * as it does in Hive, Spark and DuckDB. A file that was written again is a new file.
  */
 public final class FolderSource {
+  /** A Parquet file starts with this, and ends with it once it is finished. */
+  private static final String MAGIC = "PAR1";
+
+  /** A file without its end that nobody has written to for this long counts as damaged. */
+  private static final Duration ABANDONED_AFTER = Duration.ofMinutes(1);
+
   /** What a footer says, with the facts by column name. */
   private record Found(Entry entry, long rows, List<Field> fields, Map<String, List<Fact>> facts) {
     boolean has(String column) {
@@ -50,7 +62,15 @@ public final class FolderSource {
    * @param empty have no bytes. Writers leave such files, and make them before they write.
    * @param unfinished see {@link JobMarks#unfinished}
    */
-  public record Listing(List<Entry> files, Set<String> empty, Set<String> unfinished) {}
+  public record Listing(
+      List<Entry> files,
+      Set<String> empty,
+      Map<String, Instant> unfinished,
+      Map<String, Instant> writtenAt) {
+    private boolean isWrittenAfter(Entry file, Instant time) {
+      return requireNonNull(writtenAt.get(file.location())).isAfter(time);
+    }
+  }
 
   private final String folder;
   private final ForeignStore store;
@@ -68,22 +88,29 @@ public final class FolderSource {
 
   public Listing list() {
     JobMarks marks = new JobMarks();
-    List<Entry> all =
+    List<ForeignStore.Dated> dated =
         FileErrors.list(
-                folder,
-                store,
-                file -> {
-                  marks.note(pathOf(file.entry()), file.writtenAt());
-                  return HivePaths.isData(pathOf(file.entry()));
-                })
-            .stream()
+            folder,
+            store,
+            file -> {
+              marks.note(pathOf(file.entry()), file.writtenAt());
+              return HivePaths.isData(pathOf(file.entry()));
+            });
+    List<Entry> all =
+        dated.stream()
             .map(ForeignStore.Dated::entry)
             .sorted(Comparator.comparing(Entry::location))
             .toList();
     return new Listing(
         all.stream().filter(file -> file.size() > 0).toList(),
         all.stream().filter(file -> file.size() == 0).map(Entry::location).collect(toSet()),
-        marks.unfinished());
+        marks.unfinished(),
+        dated.stream()
+            .collect(
+                toMap(
+                    file -> file.entry().location(),
+                    ForeignStore.Dated::writtenAt,
+                    (first, _) -> first)));
   }
 
   public LakeSnapshot describe(Listing listing, LakeSnapshot previous) {
@@ -95,9 +122,20 @@ public final class FolderSource {
     }
     // A new table has no earlier state to stay at.
     if (!previous.columns().isEmpty()) {
-      listing.unfinished().forEach(job -> requireUnchanged(job, listing, previous));
+      listing.unfinished().forEach((job, over) -> requireUnchanged(job, over, listing, previous));
     }
-    List<Found> files = find(listing.files(), previous);
+    List<Found> files;
+    try {
+      files = find(listing.files(), previous);
+    } catch (SqlException e) {
+      if (FileErrors.isLasting(e)
+          && !previous.columns().isEmpty()
+          && lacksOnlyOpenFiles(listing, previous)) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE, "a file is still being written: " + e.getMessage());
+      }
+      throw e;
+    }
     List<Field> stored = previous.columns().stream().map(LakeColumn::field).toList();
     try {
       stored = union(stored, files);
@@ -125,6 +163,7 @@ public final class FolderSource {
     ordered.forEach(column -> columns.put(column.name(), column));
     Succession next = new Succession(previous);
     Map<String, Boolean> storedEarlier = new HashMap<>();
+    Map<String, Boolean> padded = new HashMap<>();
     for (int i = 0; i < files.size(); i++) {
       Found file = files.get(i);
       Map<Integer, List<Fact>> facts = new HashMap<>();
@@ -141,12 +180,18 @@ public final class FolderSource {
                         ? storedEarlier.computeIfAbsent(
                             name, _ -> readFooter(file.entry(), new HashMap<>()).has(name))
                         : file.has(name);
+            BooleanSupplier maySpell =
+                () ->
+                    (column.type().equals(SqlType.INT8)
+                            && padded.computeIfAbsent(
+                                name, _ -> isEvenlyPadded(name, partitions, previous)))
+                        || isStored.getAsBoolean();
             Fact value =
                 FileErrors.naming(
                     file.entry().location(),
                     () ->
                         new Fact.Constant(
-                            PartitionValues.valueOf(name, text, column.type(), isStored)));
+                            PartitionValues.valueOf(name, text, column.type(), maySpell)));
             facts.put(column.id(), List.of(value));
           });
       next.add(file.entry(), file.rows(), facts, List.of());
@@ -154,7 +199,57 @@ public final class FolderSource {
     return next.finish(0, ordered);
   }
 
-  private void requireUnchanged(String job, Listing listing, LakeSnapshot previous) {
+  /** Files that have just gone count too, so that 007 does not take the place of 7. */
+  private boolean isEvenlyPadded(
+      String column, List<Map<String, String>> partitions, LakeSnapshot previous) {
+    Stream<Map<String, String>> earlier =
+        previous.files().stream()
+            .filter(file -> file.location().startsWith(folder))
+            .map(file -> HivePaths.partitionOf(pathOf(file.entry())));
+    return PartitionValues.areEvenlyPadded(
+        Stream.concat(partitions.stream(), earlier)
+            .flatMap(partition -> Stream.ofNullable(partition.get(column)))
+            .collect(toSet()));
+  }
+
+  /** Whether {@code previous} has just the finished files, so that the source has not moved on. */
+  private boolean lacksOnlyOpenFiles(Listing listing, LakeSnapshot previous) {
+    Set<Entry> added = new HashSet<>(listing.files());
+    for (LakeFile file : previous.files()) {
+      if (!added.remove(file.entry())) {
+        return false;
+      }
+    }
+    Instant abandoned = Instant.now().minus(ABANDONED_AFTER);
+    return added.stream().allMatch(file -> listing.isWrittenAfter(file, abandoned) && isOpen(file));
+  }
+
+  private boolean isOpen(Entry file) {
+    try {
+      return file.size() >= MAGIC.length()
+          && hasMagic(file, 0)
+          && (file.size() == MAGIC.length() || !hasMagic(file, file.size() - MAGIC.length()));
+    } catch (SqlException _) {
+      // A file that has grown since the listing cannot be read.
+      return hasGrown(file);
+    }
+  }
+
+  private boolean hasGrown(Entry file) {
+    try {
+      return store.stat(file.location()).size() > file.size();
+    } catch (BlobException _) {
+      return false;
+    }
+  }
+
+  private boolean hasMagic(Entry file, long position) {
+    byte[] found = new byte[MAGIC.length()];
+    new StoredFile(store, file).read(position, found, 0, found.length);
+    return new String(found, US_ASCII).equals(MAGIC);
+  }
+
+  private void requireUnchanged(String job, Instant over, Listing listing, LakeSnapshot previous) {
     Predicate<Entry> isOfJob = file -> pathOf(file).startsWith(job);
     Set<Entry> now = listing.files().stream().filter(isOfJob).collect(toSet());
     previous.files().stream()
@@ -165,6 +260,7 @@ public final class FolderSource {
             throw unfinished(job);
           }
         });
+    now.removeIf(file -> listing.isWrittenAfter(file, over));
     // A snapshot leaves out the files that have no rows.
     if (now.stream().anyMatch(file -> footerOf(file, new HashMap<>()).rows() > 0)) {
       throw unfinished(job);
@@ -174,7 +270,7 @@ public final class FolderSource {
   private SqlException unfinished(String job) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
-        "a job has written a part of its files; if it has failed, remove those and \"%s%s_temporary\""
+        "a job has not finished; if it has failed, remove any files that are its own, and \"%s%s_temporary\""
             .formatted(folder, job));
   }
 

@@ -1,9 +1,9 @@
 package turntable.lake.source;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 final class JobMarks {
   private static final String TEMPORARY = "/_temporary/";
   private static final String SUCCESS = "/_SUCCESS";
+
+  /** A job's tasks may end many hours apart, but none outlasts another by this much. */
+  private static final Duration LONGEST_JOB = Duration.ofDays(7);
 
   private final Map<String, Instant> worked = new HashMap<>();
   private final Map<String, Instant> succeeded = new HashMap<>();
@@ -29,11 +32,18 @@ final class JobMarks {
     }
   }
 
-  /** The starts of the paths below which a job has not finished. */
-  Set<String> unfinished() {
+  /**
+   * The starts of the paths below which a job has not finished, each with the time after which no
+   * file can be that job's.
+   */
+  Map<String, Instant> unfinished() {
     return worked.entrySet().stream()
         .filter(job -> succeeded.getOrDefault(job.getKey(), Instant.MIN).isBefore(job.getValue()))
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+        .collect(Collectors.toMap(Map.Entry::getKey, job -> endOf(job.getValue())));
+  }
+
+  /** A store that tells no times gives the end of time. */
+  private static Instant endOf(Instant worked) {
+    return worked.equals(Instant.MAX) ? worked : worked.plus(LONGEST_JOB);
   }
 }

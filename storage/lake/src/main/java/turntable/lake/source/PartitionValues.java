@@ -26,8 +26,10 @@ final class PartitionValues {
   private static final String DAY = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
   private static final String CLOCK = "[0-9]{2}:[0-9]{2}(:[0-5][0-9](\\.[0-9]{1,6}0*)?)?";
   private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,17}");
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern DATE = Pattern.compile(DAY);
-  private static final Pattern MIDNIGHT = Pattern.compile(DAY + "([ T]00:00(:00(\\.0+)?)?)?");
+  private static final Pattern MIDNIGHT =
+      Pattern.compile("([0-9]{4}-[0-9]{1,2}-[0-9]{1,2}|[0-9]{8})([ T]00:00(:00(\\.0+)?)?)?");
   private static final Pattern TIME = Pattern.compile(CLOCK);
   private static final Pattern TIMESTAMP = Pattern.compile(DAY + "([ T]" + CLOCK + ")?");
   private static final Pattern INSTANT = Pattern.compile(TIMESTAMP + "(Z|[+-][0-9:]+)?");
@@ -63,6 +65,13 @@ final class PartitionValues {
         : SqlType.TEXT;
   }
 
+  /** Numbers that all have one width, such as months from 01 to 12, differ if their texts do. */
+  static boolean areEvenlyPadded(Collection<String> texts) {
+    List<String> values = texts.stream().filter(text -> !text.equals(NULL)).toList();
+    return values.stream().allMatch(DIGITS.asMatchPredicate())
+        && values.stream().map(String::length).distinct().count() == 1;
+  }
+
   private static boolean isDate(String text) {
     try {
       return DATE.matcher(text).matches() && parse(text, SqlType.DATE) != null;
@@ -76,11 +85,11 @@ final class PartitionValues {
   }
 
   /**
-   * @param isStored tells whether the files have the column too. If so, the text is only a spelling
-   *     of their value, as with month=01. If not, it is all that tells two partitions apart.
+   * @param maySpell tells whether the text may differ from how its value prints. It may if the
+   *     files have the column too, or if that cannot make one partition of two.
    */
   static @Nullable Object valueOf(
-      String name, String text, SqlType type, BooleanSupplier isStored) {
+      String name, String text, SqlType type, BooleanSupplier maySpell) {
     if (text.equals(NULL)) {
       return null;
     }
@@ -88,7 +97,7 @@ final class PartitionValues {
     String printed = Types.codec(type).toText(value, UTC);
     boolean guessed = type.equals(SqlType.INT8) || type.equals(SqlType.DATE);
     if (printed.equals(text)
-        || (isSpelling(text, printed, value, type) && (!guessed || isStored.getAsBoolean()))) {
+        || (isSpelling(text, printed, value, type) && (!guessed || maySpell.getAsBoolean()))) {
       return value;
     }
     throw SqlException.unsupported(

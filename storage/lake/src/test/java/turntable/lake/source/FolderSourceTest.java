@@ -6,13 +6,19 @@ import static turntable.lake.source.Scans.assertFails;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.blob.SharedFolder;
 import turntable.lake.LakeFile;
 import turntable.lake.LakeSnapshot;
@@ -136,6 +142,63 @@ final class FolderSourceTest {
   }
 
   @Test
+  void numbersOfOneWidthMayBePadded() throws Exception {
+    write("m=12/a", "SELECT 1 AS id");
+    LakeSnapshot december = describe("t", LakeSnapshot.NONE);
+    Path padded = write("m=01/a", "SELECT 2 AS id");
+    LakeSnapshot january = describe("t", december);
+    write("m=02/a", "SELECT 3 AS id");
+    assertThat(scans().rows(describe("t", january)).stream().map(Answers::text))
+        .containsExactly("[1, 12]", "[2, 1]", "[3, 2]");
+
+    write("m=1/a", "SELECT 4 AS id");
+    assertFails(() -> describe("t", january), SqlState.FEATURE_NOT_SUPPORTED, "m=01");
+    Files.delete(padded);
+    assertFails(() -> describe("t", january), SqlState.FEATURE_NOT_SUPPORTED, "m=02");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20260105", "2026-1-5"})
+  void aPathMayShortenAFilesDate(String day) throws Exception {
+    write("day=" + day + "/a", "SELECT date '2026-01-05' AS day");
+    scans()
+        .assertAsInDuckDb(
+            describe("t", LakeSnapshot.NONE),
+            "read_parquet('" + directory + "/t/*/a', hive_partitioning = false)");
+  }
+
+  private static void age(Path file, Duration age) throws IOException {
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(age)));
+  }
+
+  @Test
+  void aNewFileWithoutAFooterIsAwaitedWhileNothingElseIsMissing() throws Exception {
+    byte[] whole = Files.readAllBytes(write("a", "SELECT 1 AS id"));
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    Path slow = Files.write(directory.resolve("t/b.parquet"), Arrays.copyOf(whole, 30));
+    assertFails(() -> describe("t", before), SqlState.SERIALIZATION_FAILURE, "b.parquet");
+
+    Path finished = write("c", "SELECT 3 AS id");
+    assertFails(() -> describe("t", before), SqlState.DATA_CORRUPTED, "b.parquet");
+    Files.delete(finished);
+    age(slow, Duration.ofHours(1));
+    assertFails(() -> describe("t", before), SqlState.DATA_CORRUPTED, "b.parquet");
+    Files.write(slow, whole);
+    assertThat(describe("t", before).files()).hasSize(2);
+  }
+
+  @Test
+  void aJobThatFailedLongAgoHoldsBackOnlyWhatMayBeItsOwn() throws Exception {
+    write("a", "SELECT 1 AS id");
+    age(write("_temporary/0/task/c", "SELECT 3 AS id"), Duration.ofDays(365));
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    Path added = write("b", "SELECT 2 AS id");
+    assertThat(describe("t", before).files()).hasSize(2);
+    age(added, Duration.ofDays(364));
+    assertFails(() -> describe("t", before), SqlState.SERIALIZATION_FAILURE, "t/_temporary");
+  }
+
+  @Test
   void aPathMaySpellTheValueOfAFilesColumnInItsOwnWay() throws Exception {
     String query = "SELECT %d::bigint AS m, 1.50 AS fee, timestamp '2026-01-02 06:00:00' AS t";
     write("m=01/fee=1.5/t=2026-01-02 06%3A00%3A00.000000000/a", query.formatted(1));
@@ -167,6 +230,16 @@ final class FolderSourceTest {
     assertFails(() -> describe("t", before), SqlState.SERIALIZATION_FAILURE, "t/_temporary");
     Files.move(last, directory.resolve("t/c"));
     assertThat(describe("t", before).files()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "spark-overwrite", withExceptions = AssertionError.class)
+  void aJobThatHasOnlyEmptiedTheFolderIsHeldBack() throws Exception {
+    Path old = write("a", "SELECT 1 AS id");
+    LakeSnapshot before = describe("t", LakeSnapshot.NONE);
+    Files.delete(old);
+    Files.createDirectories(directory.resolve("t/_temporary/0"));
+    assertFails(() -> describe("t", before), SqlState.SERIALIZATION_FAILURE, "t/_temporary");
   }
 
   @Test

@@ -149,6 +149,19 @@ final class LakeWritersTest extends ClusterWithLake {
   }
 
   @Test
+  void aFolderThatAJobHasEmptiedIsNotTakenOver() throws Exception {
+    lake.run("put('overwritten/0.parquet', batch(0))");
+    Path folder = directory.resolve("overwritten");
+    adopt("file://" + folder, "overwritten").checked();
+    Files.delete(folder.resolve("0.parquet"));
+    Files.createDirectories(folder.resolve("_temporary/0"));
+    assertThat(takeOver("overwritten").output()).contains("Refused", "no Parquet file");
+    lake.run("put('overwritten/1.parquet', batch(1))");
+    takeOver("overwritten").checked();
+    assertThat(count("overwritten")).isEqualTo("10");
+  }
+
+  @Test
   void noTagIsSetWhileACommitIsUnderWay() {
     lake.run("create('racing.t', batch(0))");
     lake.adopt(cluster, "racing.t").checked();
