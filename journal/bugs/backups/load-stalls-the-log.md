@@ -6,7 +6,9 @@
 
 **Fix.** `EarlyCopier` lists the cluster's store, and copies the files of rows and indexes that it has seen twice and the destination lacks. Manifests still go only with their commits. It gives way while the log or a base copies files.
 
-**Cost.** A listing of the store every two seconds, or for at most a tenth of the time. Files that are never committed stay in the backup until expiry. It copies one file at a time, and misses a load that began before its run.
+**Cost.** A listing of the store every two seconds, or for at most a tenth of the time. Files that are never committed stay in the backup until expiry. It copies one file at a time.
+
+**A first try** took only files named since the backup's run began. A second model tester restarted the controller during a load, and the stall came back: a lost cluster lost 15 s. The bound is now the oldest position that open work holds.
 
 **Test.** `ContinuousBackupTest.theFilesOfALongLoadAreCopiedBeforeItsCommit`.
 

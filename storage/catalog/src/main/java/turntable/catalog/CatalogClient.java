@@ -274,12 +274,17 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
     var _ = link.ask(new Request.OneWriter(tableIds), Deadline.after(TimeLimits.SILENCE));
   }
 
-  @Override
-  public CompletableFuture<Horizons> advanceHorizons(long position, Deadline deadline) {
+  /** Open work names no file by an earlier position. */
+  public CompletableFuture<Horizons> oldestOpen(Deadline deadline) {
     return link.ask(new Request.OldestOpen(), deadline)
         .thenApply(Reply.Position.class::cast)
         .thenApply(
-            reply -> Objects.requireNonNullElse(reply.open(), Horizons.allAt(reply.position())))
+            reply -> Objects.requireNonNullElse(reply.open(), Horizons.allAt(reply.position())));
+  }
+
+  @Override
+  public CompletableFuture<Horizons> advanceHorizons(long position, Deadline deadline) {
+    return oldestOpen(deadline)
         .thenCompose(open -> advanceTo(open.atMost(Horizons.allAt(position)), deadline));
   }
 

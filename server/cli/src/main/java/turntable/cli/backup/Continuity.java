@@ -93,6 +93,7 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
               old.map(each -> ContinuousBackup.TYPE.replace(each, order))
                   .orElseGet(() ->
                       ContinuousBackup.TYPE.create(ContinuousBackup.KEY, records.newId(), order)));
+          places.noteOrder();
           return awaitFirst(transport, catalog);
         });
     System.out.printf(
@@ -182,7 +183,7 @@ public record Continuity(ClusterDirectory directory, LocalCluster cluster) {
   /** With {@code force}, it stops at once, whatever the backup lacks. */
   public void stop(boolean force) throws IOException {
     String outcome = cluster.withCatalog((transport, catalog) -> stop(transport, catalog, force));
-    new BackupPlaces(directory).forgetKey();
+    new BackupPlaces(directory).forget();
     System.out.println(outcome);
   }
 

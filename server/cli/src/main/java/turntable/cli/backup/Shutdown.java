@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Member;
+import turntable.cli.cluster.BackupPlaces;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
 import turntable.controlapi.ContinuousBackup;
@@ -47,7 +48,8 @@ public record Shutdown(LocalCluster cluster, Consumer<String> report) {
       return ContinuousBackup.stored(catalog, Deadline.after(MAX_ASKING)).isPresent();
     } catch (RpcException _) {
       List<NodeDescription> controllers = cluster.description().withRole(Member.Role.CONTROLLER);
-      return controllers.stream().anyMatch(each -> ships(transport, each));
+      return new BackupPlaces(cluster.directory()).hasNotedOrder()
+          || controllers.stream().anyMatch(each -> ships(transport, each));
     }
   }
 

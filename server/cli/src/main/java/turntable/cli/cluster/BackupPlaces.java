@@ -19,6 +19,7 @@ import turntable.s3.S3Store;
 /** How a cluster's directory reaches the destination of a continuous backup. */
 public record BackupPlaces(ClusterDirectory directory) {
   private static final String KEY = "backup-key";
+  private static final String ORDERED = "backup-ordered";
 
   public static boolean isInS3(String location) {
     return location.startsWith("s3:");
@@ -75,7 +76,21 @@ public record BackupPlaces(ClusterDirectory directory) {
         : new BucketFolder(new S3Store(bucket, keyFor(bucket).givenOrStored(environment, bucket)));
   }
 
-  public void forgetKey() throws IOException {
+  /** For a time when no node can say whether the cluster has a backup. */
+  public void noteOrder() {
+    try {
+      directory.write(ORDERED, "");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public boolean hasNotedOrder() {
+    return directory.has(ORDERED);
+  }
+
+  public void forget() throws IOException {
+    Files.deleteIfExists(directory.root().resolve(ORDERED));
     Files.deleteIfExists(directory.root().resolve(KEY));
   }
 

@@ -68,6 +68,10 @@ public final class LocalCluster {
     this.description = directory.description();
   }
 
+  public ClusterDirectory directory() {
+    return directory;
+  }
+
   public ClusterDescription description() {
     return description;
   }

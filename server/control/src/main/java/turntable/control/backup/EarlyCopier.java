@@ -3,6 +3,7 @@ package turntable.control.backup;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import turntable.blob.BlobStore;
 import turntable.table.format.FileName;
 
@@ -20,17 +21,17 @@ final class EarlyCopier {
 
   private final Folder source;
   private final FileCopier copier;
-  private final long fromPosition;
+  private final LongSupplier oldestOpen;
 
   /** Of each file at the last round, whether the destination is known to have it. */
   private Map<String, Boolean> copied = Map.of();
 
   private Duration pause = MIN_PAUSE;
 
-  EarlyCopier(BlobStore source, FileCopier copier, long fromPosition) {
+  EarlyCopier(BlobStore source, FileCopier copier, LongSupplier oldestOpen) {
     this.source = new BucketFolder(source);
     this.copier = copier;
-    this.fromPosition = fromPosition;
+    this.oldestOpen = oldestOpen;
   }
 
   void awaitNextRound() throws InterruptedException {
@@ -38,12 +39,13 @@ final class EarlyCopier {
   }
 
   void round() {
+    long fromPosition = oldestOpen.getAsLong();
     long began = System.nanoTime();
     Map<String, Boolean> before = copied;
     Map<String, Boolean> now = new HashMap<>();
     source
         .list(FileName.PREFIX)
-        .filter(this::hasNewRows)
+        .filter(name -> hasNewRows(name, fromPosition))
         .forEach(name -> now.put(name, before.getOrDefault(name, false)));
     copied = now;
     Duration share = Duration.ofNanos(System.nanoTime() - began).multipliedBy(PAUSE_PER_LISTING);
@@ -56,7 +58,7 @@ final class EarlyCopier {
   }
 
   /** Never a manifest, which in the destination stands for all that it lists. */
-  private boolean hasNewRows(String name) {
+  private static boolean hasNewRows(String name, long fromPosition) {
     FileName file = FileName.parse(name);
     return file != null
         && file.position() >= fromPosition

@@ -97,7 +97,10 @@ public final class Shipper {
   }
 
   EarlyCopier earlyCopier() {
-    return new EarlyCopier(cluster.store(), copier, head.startPosition());
+    return new EarlyCopier(
+        cluster.store(),
+        copier,
+        () -> Transport.await(cluster.catalog().oldestOpen(TableHistory.deadline())).least());
   }
 
   private static Head first(

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.blob.BlobStore;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Entry;
@@ -325,14 +327,21 @@ class ContinuousBackupTest {
     }
   }
 
-  @Test
-  void theFilesOfALongLoadAreCopiedBeforeItsCommit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFilesOfALongLoadAreCopiedBeforeItsCommit(boolean loadIsOlder) throws Exception {
     try (EmbeddedCluster old = new EmbeddedCluster(root.resolve("old"));
         Connection loader = old.connect();
         Statement load = loader.createStatement()) {
-      start(old);
+      if (!loadIsOlder) {
+        start(old);
+      }
       loader.setAutoCommit(false);
       load.execute(bulk("loaded"));
+      if (loadIsOlder) {
+        run(old, "CREATE TABLE later (id int)");
+        start(old);
+      }
       Folder folder = new LocalFolder(destination());
       Deadline patience = Deadline.after(Duration.ofSeconds(40));
       while (folder.list("objects/tables/").noneMatch(name -> name.endsWith(".parquet"))) {
