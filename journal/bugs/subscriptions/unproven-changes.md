@@ -33,7 +33,7 @@ The stream shows two more gaps, after which only equal rows will do: changes tha
 A new column costs one scan of it here, and stops the subscription at once if it is missing here. The counts of sent rows double that memory, to at most 16 MB for a table.
 A table that is meant to differ stops if both sides swap two names, or if a default such as `now()` gave the two sides different values.
 
-**Left.** `unlogged-then-truncated`: a table whose columns all have a fixed length has no TOAST table. Nothing on the source then tells a spell without a log, followed by `TRUNCATE`, from the truncation alone. Stopping at every truncation would stop each archive that is emptied nightly.
+**Left.** `unlogged-then-truncated`: a table whose columns are [all short](unlogged-varchar.md) has no TOAST table. Nothing on the source then tells a spell without a log, followed by `TRUNCATE`, from the truncation alone. Stopping at every truncation would stop each archive that is emptied nightly.
 By reading, such a table can also hide a rewrite in a transaction that sent as many rows as the table holds, if later commands replace every catalog row that shows their order.
 
 **Test.** `SubscriptionProofsTest`.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of columns and labels on the source that are known to leave the rows here right. None
@@ -32,36 +33,30 @@ record ColumnChanges(Progress.Copy copy, Published published, Table theirs, Tabl
    * Whether the rows here have in each new column what the source gave to its old rows. It must be
    * asked before any change with such a column is applied.
    */
-  boolean newColumnsAgree(Sql source, Sql target) throws SQLException {
+  boolean newColumnsAgree(Sql source, Sql target, long horizon) throws SQLException {
+    FirstValues first = new FirstValues(source, theirs, copy);
     boolean agree = true;
     for (Table.Column column : theirs.columns().values()) {
       if (column.number() > copy.outline().columns()
           && column.number() <= published.outline().columns()
           && !column.generated()) {
         ours.requireLike(column);
-        agree = agree && hasOnlyItsFirstValue(source, target, column);
+        for (String value : first.candidates(column.name(), horizon)) {
+          agree = agree && hasOnly(target, column, value);
+        }
       }
     }
     return agree;
   }
 
-  private boolean hasOnlyItsFirstValue(Sql source, Sql target, Table.Column column)
+  private boolean hasOnly(Sql target, Table.Column column, @Nullable String value)
       throws SQLException {
-    List<String> first =
-        source.texts(
-            """
-            SELECT (attmissingval::text::text[])[1] FROM pg_attribute
-            WHERE attrelid = ANY (?::oid[]) AND attname = ? AND atthasmissing LIMIT 1
-            """,
-            published.relatives().toArray(Long[]::new),
-            column.name());
     String others =
         "SELECT 1 FROM %s WHERE %s::text".formatted(ours.name(), Sql.quote(column.name()));
-    return (first.isEmpty()
+    return (value == null
             ? target.texts(others + " IS NOT NULL LIMIT 1")
             : target.texts(
-                others + " IS DISTINCT FROM ?::text::" + column.type() + "::text LIMIT 1",
-                first.getFirst()))
+                others + " IS DISTINCT FROM ?::text::" + column.type() + "::text LIMIT 1", value))
         .isEmpty();
   }
 

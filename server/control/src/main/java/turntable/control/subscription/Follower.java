@@ -160,7 +160,8 @@ final class Follower {
     for (Published table : published) {
       if (progress.follows(table) && progress.hasNewColumns(table)) {
         boolean agree =
-            ColumnChanges.of(source, target, progress, table).newColumnsAgree(source, target);
+            ColumnChanges.of(source, target, progress, table)
+                .newColumnsAgree(source, target, progress.horizonOf(table));
         target.atomically(() -> progress.noteNewColumns(target, table, agree));
       }
     }

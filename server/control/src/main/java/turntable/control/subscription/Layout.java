@@ -16,6 +16,7 @@ import turntable.sql.SqlState;
  *
  * @param root the table here that it is a partition of, at the top, or else its own name
  * @param columns by the field's number, without those that both sides have dropped
+ * @param later what an inserted row gets in the columns that the source has added since
  * @param key the fields that find a row. Empty if it takes all of them, and rows may repeat.
  * @param wholeRows whether an old row comes with all its fields
  * @param keyIsPartial whether the source's key has a generated column, which it does not send
@@ -25,6 +26,7 @@ record Layout(
     Table table,
     String root,
     Map<Integer, Table.Column> columns,
+    Map<String, @Nullable String> later,
     List<Integer> key,
     boolean wholeRows,
     boolean keyIsPartial,
@@ -61,12 +63,22 @@ record Layout(
         ours,
         ours.partition() ? Partitions.read(target).rootOf(name) : name,
         columns,
+        theirs == null
+            ? Map.of()
+            : new FirstValues(source.sql(), theirs, copy).of(lacking(names, theirs, ours)),
         key.size() < primary.size() ? List.of() : key,
         relation.wholeRows(),
         !relation.wholeRows()
             && (key.size() < relation.fields().stream().filter(Output.Field::identifies).count()
                 || source.hasGeneratedKey(relation.id())),
         theirs != null && !areInOrder(columns.values(), theirs));
+  }
+
+  private static List<String> lacking(List<@Nullable String> names, Table theirs, Table ours) {
+    List<String> own = ours.storedColumns();
+    return theirs.storedColumns().stream()
+        .filter(name -> !names.contains(name) && own.contains(name))
+        .toList();
   }
 
   private static boolean areInOrder(Collection<Table.Column> columns, Table theirs) {

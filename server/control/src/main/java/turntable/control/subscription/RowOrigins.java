@@ -22,8 +22,6 @@ final class RowOrigins {
   private final Table table;
   private final Map<Long, Outline.Storage> before;
   private final Int2IntMap sent;
-
-  /** A condition on {@code xmin}: that its transaction is not before the horizon. */
   private final String recent;
 
   /**
@@ -42,12 +40,16 @@ final class RowOrigins {
     this.table = table;
     this.before = before;
     this.sent = sent;
+    recent = since(snapshot.sql(), horizon);
+  }
+
+  /** A condition on {@code xmin}: that its transaction is not before the horizon. */
+  static String since(Sql source, long horizon) throws SQLException {
     long now =
         Long.parseLong(
-            snapshot.sql().texts("SELECT txid_snapshot_xmax(txid_current_snapshot())").getFirst());
-    recent =
-        "(%d - xmin::text::int8) & 4294967295 <= %d"
-            .formatted(now, horizon > now ? now : now - horizon);
+            source.texts("SELECT txid_snapshot_xmax(txid_current_snapshot())").getFirst());
+    return "(%d - xmin::text::int8) & 4294967295 <= %d"
+        .formatted(now, horizon > now ? now : now - horizon);
   }
 
   boolean wereAllSent() throws SQLException {
@@ -139,7 +141,7 @@ final class RowOrigins {
    * If it leaves some out, one of those that it gives was not sent. ALTER TABLE writes the rows and
    * then the catalog, while after TRUNCATE the order is the other. A later command may replace one
    * row of the catalog, so those of older indexes are asked too. Nor may it have altered a column,
-   * unless it made or attached the leaf.
+   * unless it made or attached the leaf. Rows from before it attached the leaf were not sent.
    */
   private List<Writer> writersOf(Long[] leaves) throws SQLException {
     // A row that has since been changed has that command's number in place of its own.
@@ -153,6 +155,8 @@ final class RowOrigins {
                 SELECT writer, count,
                   EXISTS (SELECT FROM pg_class c WHERE c.xmin::text::int8 = writer AND c.cmin::text::int8 >= command
                     AND c.oid = ANY (leaf || ARRAY(SELECT indexrelid FROM pg_index i WHERE indrelid = leaf AND i.xmin <> c.xmin)))
+                  OR EXISTS (SELECT FROM pg_inherits h WHERE h.xmin::text::int8 = writer AND h.cmin::text::int8 >= command
+                    AND inhrelid IN (SELECT relid::oid FROM pg_partition_ancestors(leaf)))
                   OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = leaf AND a.xmin::text::int8 = writer
                     AND NOT a.xmin = ANY (SELECT xmin FROM pg_attribute WHERE attrelid = leaf AND attname = 'ctid'
                       UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid = leaf))

@@ -62,12 +62,23 @@ final class RowWriter {
       return;
     }
     List<Integer> stored = storedAmong(all());
+    List<String> names = new ArrayList<>(stored.stream().map(i -> column(i).name()).toList());
+    StringBuilder later = new StringBuilder();
+    layout
+        .later()
+        .forEach((name, value) -> {
+          later.append(names.isEmpty() ? "" : "\t").append(asCopyText(value));
+          names.add(name);
+        });
     StringBuilder lines = new StringBuilder();
     for (Row row : rows) {
-      lines.append(each(stored, "\t", i -> asCopyText(row.values().get(i)))).append('\n');
+      lines
+          .append(each(stored, "\t", i -> asCopyText(row.values().get(i))))
+          .append(later)
+          .append('\n');
     }
     byte[] bytes = lines.toString().getBytes(UTF_8);
-    CopyIn copy = target.copyIn(table.name(), stored.stream().map(i -> column(i).name()).toList());
+    CopyIn copy = target.copyIn(table.name(), names);
     copy.writeToCopy(bytes, 0, bytes.length);
     copy.endCopy();
   }

@@ -82,8 +82,8 @@ class SubscriptionProofsTest extends SubscriptionFixture {
 
   @Test
   @ExpectedToFail(value = "unlogged-then-truncated", withExceptions = AssertionError.class)
-  void norInATableWhoseColumnsAllHaveAFixedLength() throws Exception {
-    truncateUnsentRow("int");
+  void norInATableWhoseColumnsAreAllShort() throws Exception {
+    truncateUnsentRow("varchar(20)");
   }
 
   private void truncateUnsentRow(String type) throws Exception {
@@ -194,6 +194,144 @@ class SubscriptionProofsTest extends SubscriptionFixture {
     run(cluster, "UPDATE t SET w = 1");
     assertThat(stateAfter()).isEqualTo("following");
     assertThat(stateAfter(SWAP_LABELS)).isEqualTo("stopped");
+  }
+
+  @Test
+  void aVacuumDoesNotHideTheFirstValueOfAColumn() throws Exception {
+    followArchive("text");
+    run(source, "INSERT INTO t VALUES (1)");
+    await("SELECT min(id) FROM t", "1");
+    run(cluster, "ALTER TABLE t ADD same text DEFAULT 'x', ADD unset text");
+    assertThat(
+            stateAfter("ALTER TABLE t ADD same text DEFAULT 'x', ADD unset text", "VACUUM FULL t"))
+        .isEqualTo("following");
+  }
+
+  @Test
+  void norThatItIsAnotherHere() throws Exception {
+    followArchive("text");
+    run(source, "INSERT INTO t VALUES (1)");
+    run(cluster, "ALTER TABLE t ADD c text, ADD d text");
+    assertEachStops(
+        List.of("ALTER TABLE t ADD c text DEFAULT 'x'", "VACUUM FULL t"),
+        List.of(
+            "DELETE FROM t; INSERT INTO t VALUES (2)",
+            "ALTER TABLE t ADD d text DEFAULT 'x'; INSERT INTO t (id, d) VALUES (3, NULL)",
+            "CLUSTER t USING t_pkey"));
+  }
+
+  @Test
+  void rowsForOtherPartitionsDoNotHideAnAttachedOne() throws Exception {
+    assertThat(stateAfterFillingAPartition("%s; %s")).isEqualTo("stopped");
+  }
+
+  @Test
+  @ExpectedToFail(value = "attach-behind-inserts", withExceptions = AssertionError.class)
+  void norIfALaterTransactionAttachesIt() throws Exception {
+    assertThat(stateAfterFillingAPartition("BEGIN; %s; COMMIT; %s")).isEqualTo("stopped");
+  }
+
+  private String stateAfterFillingAPartition(String fillThenAttach) throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id)");
+    onBoth("CREATE TABLE rest PARTITION OF t DEFAULT");
+    follow("TABLE t WITH (publish = 'insert', publish_via_partition_root)");
+    makeRowsDiffer();
+    return stateAfter(
+        fillThenAttach.formatted(
+            "CREATE TABLE t1 (LIKE t INCLUDING ALL); INSERT INTO t1 VALUES (1); " + nextRow(),
+            "ALTER TABLE t ATTACH PARTITION t1 FOR VALUES IN (1)"),
+        "GRANT SELECT ON t1 TO public");
+  }
+
+  @Test
+  void aRowThatIsOlderThanAColumnGetsItsFirstValue() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY, v text)");
+    follow("TABLE t");
+    assertLateRowSurvives(
+        """
+        ALTER TABLE t ADD a text, ADD b text NOT NULL DEFAULT E'o\\tld', ADD c int[] DEFAULT '{1,2}';
+        ALTER TABLE t ALTER a SET DEFAULT 'new', ALTER b SET DEFAULT 'new', ALTER c DROP DEFAULT
+        """);
+    run(source, "DELETE FROM t");
+    await("SELECT count(*) FROM t", "0");
+    assertLateRowSurvives(
+        "ALTER TABLE t ADD d int; UPDATE t SET d = 1; ALTER TABLE t ALTER d SET DEFAULT 2, ALTER d SET NOT NULL");
+  }
+
+  @Test
+  @ExpectedToFail(value = "backlog-defaults", withExceptions = AssertionError.class)
+  void alsoIfADroppedColumnHadThatName() throws Exception {
+    followArchive("text");
+    assertLateRowSurvives("ALTER TABLE t DROP v; ALTER TABLE t ADD v text");
+  }
+
+  @Test
+  @ExpectedToFail(value = "backlog-defaults", withExceptions = AssertionError.class)
+  void alsoIfTheTableWasVacuumedSince() throws Exception {
+    followArchive("text");
+    assertLateRowSurvives(
+        "ALTER TABLE t ADD c text; ALTER TABLE t ALTER c SET DEFAULT 'new'", "VACUUM FULL t");
+  }
+
+  private void assertLateRowSurvives(String... migration) throws Exception {
+    disable();
+    run(cluster, migration[0]);
+    run(source, "INSERT INTO t VALUES (1, 'late')");
+    stateAfter(migration);
+    await("SELECT min(id) FROM t", "1");
+    assertSameRows("SELECT * FROM t WHERE id = 1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "needless-stops", withExceptions = AssertionError.class)
+  void aColumnMayBeFilledOnBothSidesAtOnce() throws Exception {
+    followArchive("text");
+    assertGoesOnAfterBoth("ALTER TABLE t ADD c int; UPDATE t SET c = id");
+  }
+
+  @Test
+  @ExpectedToFail(value = "needless-stops", withExceptions = AssertionError.class)
+  void aReloadMayAlterAColumn() throws Exception {
+    followArchive("varchar(20)");
+    assertThat(
+            stateAfter(
+                "TRUNCATE t; INSERT INTO t VALUES (1); ALTER TABLE t ALTER v SET DEFAULT ''"))
+        .isEqualTo("following");
+  }
+
+  @Test
+  @ExpectedToFail(value = "needless-stops", withExceptions = AssertionError.class)
+  void aColumnMayTakeTheNameOfADroppedOne() throws Exception {
+    followArchive("text, v2 text");
+    assertGoesOnAfterBoth("ALTER TABLE t DROP v; ALTER TABLE t RENAME v2 TO v");
+  }
+
+  @Test
+  @ExpectedToFail(value = "needless-stops", withExceptions = AssertionError.class)
+  void aTableThatATriggerChangesMayBeVacuumed() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY, v text)");
+    run(
+        cluster,
+        """
+        CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.v = 'x'; RETURN new; END $$;
+        CREATE TRIGGER mark BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION mark();
+        ALTER TABLE t ENABLE REPLICA TRIGGER mark
+        """);
+    follow("TABLE t");
+    run(source, nextRow());
+    await("SELECT max(v) FROM t", "x");
+    assertThat(stateAfter("VACUUM FULL t")).isEqualTo("following");
+  }
+
+  private void followArchive(String typeOfV) throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY, v %s)".formatted(typeOfV));
+    follow(NO_DELETES);
+    makeRowsDiffer();
+  }
+
+  private void assertGoesOnAfterBoth(String migration) throws Exception {
+    run(cluster, migration);
+    assertThat(stateAfter(migration)).isEqualTo("following");
   }
 
   private void subscribeTo(String publications) throws Exception {
