@@ -14,3 +14,5 @@ A backup of the last release has no notes. There, only a time that the wrong clo
 **Test.** `RecoveryTest`, in the four tests that set the clock off.
 
 Found by: a model tester of backups.
+
+**Another form,** found by a second model tester. If the clock was behind when a stopped backup began again, a time in the gap gave a later state, because the clock's jump forward looked like an idle spell. Times from the old head until the first later commit are now refused (`RecoveryTest.aNewBaseWhoseClockWasBehindHidesNoGap`). `--status` still shows the gap too short. A clock that is behind by less than the gap's length cannot be told from a right one.

@@ -22,3 +22,5 @@ The second also has a continuous backup. `UnfinalizedUpgradeTest` checks the lay
 `TagsTest.storedRecordsChangeOnlyWithTheirFormats` lists every positional record, and fails if one gains a component in a format that is already listed.
 
 **Cost.** A new cluster version, so one more `finalize`. A cluster of e0207af34 must be finalized before it takes this release, as the manual already asked.
+
+**Views after going back.** A model tester of upgrades made views over `pg_get_keywords()` and three `turntable` views before `finalize`. They failed on a4f7e0ac, and `pg_dump` with them. `NewerBuiltIns` now lists all four, and `UnfinalizedUpgradeTest` has them. The list is kept by hand.

@@ -12,3 +12,5 @@ A full tail takes a truncation.
 It has had no independent try.
 
 Found by: the review that made the list of known bugs.
+
+**Still open,** found by a model tester of backups: `ATTACH PARTITION`, and a delete that also updates another table, get `53100`. `Commit.mayUseReserve` wants each part to shrink.

@@ -41,6 +41,9 @@ final class TimeFinder {
 
   private long millis;
 
+  /** The time before a gap in which the clock fell, until the clock has passed it again. */
+  private long fellFrom = Long.MAX_VALUE;
+
   TimeFinder(Archive archive, Timeline timeline, long until) {
     this.archive = archive;
     this.timeline = timeline;
@@ -64,6 +67,9 @@ final class TimeFinder {
     }
     search.take(millis, step);
     Head head = timeline.last().orElseThrow().head();
+    if (head != null && until > fellFrom && until <= head.millis()) {
+      throw inHiddenGap();
+    }
     Earlier found =
         search.result(
             head != null && head.position() >= placeOf(step).position() ? head.millis() : millis);
@@ -80,12 +86,24 @@ final class TimeFinder {
     return placeOf(found.future() ? step : found.position());
   }
 
+  private IllegalArgumentException inHiddenGap() {
+    return new IllegalArgumentException(
+        "the backup in %s has a gap after %s, in which the clock was set back; give an earlier time, or a later commit's committed_at"
+            .formatted(archive, Instant.ofEpochMilli(fellFrom)));
+  }
+
   private Place placeOf(long at) {
     Map.Entry<Long, BaseName> start = requireNonNull(basesByStep.floorEntry(at));
     return new Place(start.getValue(), start.getValue().position() + at - start.getKey());
   }
 
   private void take(long time, long at) {
+    if (time > fellFrom) {
+      if (until > fellFrom && until < time) {
+        throw inHiddenGap();
+      }
+      fellFrom = Long.MAX_VALUE;
+    }
     long next = Fall.timeAfter(millis, time);
     if (next != millis && step > 0) {
       search.take(millis, step);
@@ -106,6 +124,8 @@ final class TimeFinder {
     }
     if (beforeGap != null && timeline.vouchesForItsTime(spans.getLast())) {
       take(Math.max(millis, beforeGap.millis()), step);
+    } else if (beforeGap != null) {
+      fellFrom = beforeGap.millis();
     }
   }
 

@@ -265,6 +265,17 @@ class RecoveryTest {
     assertThat(positionAt(DAY + 22_500)).isEqualTo(22);
   }
 
+  @Test
+  void aNewBaseWhoseClockWasBehindHidesNoGap() {
+    clockIsOff(-600_000, 19_000, 23_000);
+    ship(1, 0, false, 2, 10);
+    ship(2, 1, false, 20, 26);
+    assertThatThrownBy(() -> positionAt(DAY + 15_000)).hasMessageContaining("has a gap");
+    assertThat(positionAt(timeOf(9))).isEqualTo(8);
+    assertThat(positionAt(timeOf(23))).isEqualTo(22);
+    assertThat(positionAt(DAY + 24_500)).isEqualTo(24);
+  }
+
   /** An earlier release let two first copies in, and the one with the later name went on. */
   @Test
   void theLongerLogOfAClusterThatWasHeldUpIsNotRestored() {

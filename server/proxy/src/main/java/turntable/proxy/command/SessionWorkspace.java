@@ -79,12 +79,6 @@ import turntable.sql.type.SqlType;
 
 /** A session's transaction, as one schema change uses it. */
 public final class SessionWorkspace implements Workspace {
-  private static final String DIGEST_OF_ROWS =
-      """
-      SELECT pg_catalog.sum(('x' OPERATOR(pg_catalog.||) pg_catalog.md5(ROW(q.*)::pg_catalog.text))::bit(63)::bigint)::pg_catalog.text
-      FROM (%s) q\
-      """;
-
   /** About how much larger rows are as objects than as bytes. */
   private static final int DECODED_GROWTH = 6;
 
@@ -467,7 +461,12 @@ public final class SessionWorkspace implements Workspace {
         || transaction.work().isAsAtSnapshot(table.id())) {
       return false;
     }
-    String digest = DIGEST_OF_ROWS.formatted(query);
+    String digest =
+        """
+        SELECT pg_catalog.sum(('x' OPERATOR(pg_catalog.||) pg_catalog.md5(ROW(q.*)::pg_catalog.text))::bit(63)::bigint)::pg_catalog.text
+        FROM (%s) q\
+        """
+            .formatted(query);
     try {
       return executor
           .engines()

@@ -36,6 +36,10 @@ class UnfinalizedUpgradeTest {
       List.of(
           "CREATE VIEW hiding WITH (security_barrier) AS TABLE t",
           "CREATE VIEW parts AS SELECT parse_ident(v::text) FROM t",
+          "CREATE VIEW words AS SELECT * FROM pg_get_keywords()",
+          "CREATE VIEW lakes AS TABLE turntable.adopted",
+          "CREATE VIEW members AS TABLE turntable.catalog_members",
+          "CREATE VIEW proofs AS TABLE turntable.evidence",
           "CREATE VIEW sets AS TABLE information_schema.character_sets",
           "CREATE TABLE visits (who inet DEFAULT inet_client_addr())");
 

@@ -13,7 +13,10 @@ final class NewerBuiltIns {
 
   private static final Set<String> NAMES =
       Set.of(
+          "adopted",
+          "catalog_members",
           "character_sets",
+          "evidence",
           "inet_client_addr",
           "inet_client_port",
           "inet_server_addr",
@@ -22,7 +25,8 @@ final class NewerBuiltIns {
           "json_populate_recordset",
           "jsonb_populate_record",
           "jsonb_populate_recordset",
-          "parse_ident");
+          "parse_ident",
+          "pg_get_keywords");
 
   private NewerBuiltIns() {}
 
@@ -31,7 +35,9 @@ final class NewerBuiltIns {
             tree.all(Expression.FunctionCall.class).map(Expression.FunctionCall::name),
             tree.all(FromItem.Named.class)
                 .map(FromItem.Named::name)
-                .filter(name -> "information_schema".equals(name.schema())))
+                .filter(name ->
+                    "information_schema".equals(name.schema())
+                        || "turntable".equals(name.schema())))
         .filter(name -> name.id() == 0)
         .map(QualifiedName::name)
         .filter(NAMES::contains)
