@@ -133,6 +133,9 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Where a short statement's time goes](decisions/thread-hand-offs.md)
 - [BoringSSL for TLS](decisions/tls-library.md)
 - [Triggers](decisions/triggers.md)
+- [Foreign keys go parent by parent](decisions/key-turns.md)
+- [How large pages fit a node](decisions/large-pages.md)
+- [What a drift check repeats](decisions/what-a-check-repeats.md)
 - [Interpreted loops, with the function's body as the fallback](decisions/vector-loops.md)
 - [Who flushes a quiet table](decisions/who-flushes.md)
 - [Three kinds of write request](decisions/write-requests.md)
@@ -184,6 +187,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The limit of one machine](runs/one-machine-limit.md): what gives out first, and what rounds and witnesses gain.
 - [What a cold cluster spends its time on](runs/cold-starts.md)
 - [Final timings](runs/final-timings.md)
+- [Checks of the fixes for B286 to B347](runs/first-rows.md)
 
 ## Bugs
 

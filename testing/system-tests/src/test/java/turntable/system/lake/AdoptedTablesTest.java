@@ -164,10 +164,11 @@ final class AdoptedTablesTest extends ClusterWithLake {
           .containsExactly(List.of("3000", "2250", "3000"));
     }
 
+    String whole = query("SELECT clock_timestamp()");
     lake.run("table('%s').update_schema().delete_column('ratio').commit()", name);
     Polling.until(() -> adopted("state", name).equals("stopped"));
     assertThat(adopted("error", name)).contains("\"ratio\"", "view ratios");
-    Polling.until(() -> query("SELECT count(ratio) FROM live.ratios").startsWith("error 55000"));
+    assertIsAnsweredOnlyAsOf(whole, "SELECT count(ratio) FROM live.ratios", "2250", "view ratios");
     run("DROP VIEW live.ratios");
     awaitHead(name);
     assertThat(query("SELECT ratio FROM live.payments")).startsWith("error 42703");
@@ -177,6 +178,20 @@ final class AdoptedTablesTest extends ClusterWithLake {
         name);
     awaitHead(name);
     assertThat(query("SELECT count(*) FROM live.payments")).isEqualTo("3000");
+  }
+
+  private void assertIsAnsweredOnlyAsOf(String time, String sql, String answer, String reason)
+      throws SQLException {
+    // Each proxy learns of a stop by itself, within a second.
+    try (Connection session = cluster.connect()) {
+      Polling.until(() -> query(session, sql).startsWith("error 55000"));
+      for (int again = 0; again < 5; again++) {
+        assertThat(query(session, sql)).startsWith("error 55000");
+      }
+      assertThat(query(session, sql)).contains(reason);
+      session.createStatement().execute("SET turntable.as_of = '" + time + "'");
+      assertThat(query(session, sql)).isEqualTo(answer);
+    }
   }
 
   @Test
@@ -309,14 +324,15 @@ final class AdoptedTablesTest extends ClusterWithLake {
   }
 
   @Test
-  void aMetadataFileMovesOnlyWhenTheNextIsAdopted() {
+  void aMetadataFileMovesOnlyWhenTheNextIsAdopted() throws SQLException {
     String first = lake.run("create('disk.t', batch(0), within=local)");
     cluster.turntable("adopt", "--location", first, "--as", "from_file").checked();
+    String before = query("SELECT clock_timestamp()");
     String second =
         lake.run("((t := table('disk.t', local)).append(batch(1)), t.metadata_location)[1]");
     Polling.until(() -> adopted("state", "public.from_file").equals("stopped"));
     assertThat(takeOver("from_file").output()).contains("Refused", second);
-    Polling.until(() -> query("SELECT count(*) FROM from_file").contains(second));
+    assertIsAnsweredOnlyAsOf(before, "SELECT count(*) FROM from_file", "10", second);
 
     cluster.turntable("adopt", "--location", second, "--as", "from_file").checked();
     assertThat(cluster.turntable("adopt", "--location", first, "--as", "from_file").output())

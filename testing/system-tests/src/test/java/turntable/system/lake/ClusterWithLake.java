@@ -30,12 +30,24 @@ abstract class ClusterWithLake {
 
   String query(String sql) {
     try (Connection connection = cluster.connect()) {
+      return query(connection, sql);
+    } catch (SQLException e) {
+      return textOf(e);
+    }
+  }
+
+  static String query(Connection connection, String sql) {
+    try {
       return TextRows.of(connection, sql).stream()
           .map(row -> String.join("|", row))
           .collect(Collectors.joining(";"));
     } catch (SQLException e) {
-      return "error " + e.getSQLState() + " " + e.getMessage();
+      return textOf(e);
     }
+  }
+
+  private static String textOf(SQLException e) {
+    return "error " + e.getSQLState() + " " + e.getMessage();
   }
 
   void run(String... statements) throws SQLException {
