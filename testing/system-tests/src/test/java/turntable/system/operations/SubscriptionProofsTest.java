@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.ToleratesPauses;
@@ -184,12 +185,7 @@ class SubscriptionProofsTest extends SubscriptionFixture {
     onBoth("CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE t (id int PRIMARY KEY, v mood)");
     follow(NO_DELETES);
     makeRowsDiffer();
-    disable();
-    String schema = ask(cluster, "SELECT nspname FROM pg_namespace WHERE nspname ~ 'subscription'");
-    run(
-        cluster,
-        "UPDATE %s.progress SET memberships = regexp_replace(memberships, ' [^@^#0-9][^ ]*', '', 'g') WHERE name <> ''"
-            .formatted(schema));
+    disableAndForgetOutlines();
     onBoth("ALTER TABLE t ADD w int");
     run(cluster, "UPDATE t SET w = 1");
     assertThat(stateAfter()).isEqualTo("following");
@@ -321,6 +317,53 @@ class SubscriptionProofsTest extends SubscriptionFixture {
     run(source, nextRow());
     await("SELECT max(v) FROM t", "x");
     assertThat(stateAfter("VACUUM FULL t")).isEqualTo("following");
+  }
+
+  @Test
+  @ExpectedToFail(value = "needless-stops", withExceptions = AssertionError.class)
+  void aMigrationMayWaitForAStandby() throws Exception {
+    run(
+        source,
+        "ALTER SYSTEM SET synchronous_commit = local",
+        "ALTER SYSTEM SET synchronous_standby_names = absent",
+        "SELECT pg_reload_conf()");
+    followArchive("text");
+    run(source, nextRow());
+    run(cluster, "ALTER TABLE t ADD c int");
+    String migration = "SET synchronous_commit = on; ALTER TABLE t ADD c int; UPDATE t SET c = 1";
+    FutureTask<Boolean> commit =
+        new FutureTask<>(() -> {
+          run(source, migration);
+          return true;
+        });
+    Thread.startVirtualThread(commit);
+    await("SELECT max(c) FROM t", "1");
+    await(
+        source,
+        "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'",
+        "1");
+    commit.get();
+    assertThat(stateAfter()).isEqualTo("following");
+  }
+
+  @Test
+  @ExpectedToFail(value = "upgrade-window", withExceptions = AssertionError.class)
+  void whatTheLastReleaseStoredIsCheckedAtFirst() throws Exception {
+    followArchive("text");
+    run(source, nextRow());
+    await("SELECT max(id) FROM t", Integer.toString(lastId));
+    disableAndForgetOutlines();
+    run(cluster, "ALTER TABLE t ADD c int");
+    assertThat(stateAfter("ALTER TABLE t ADD c int DEFAULT 1")).isEqualTo("stopped");
+  }
+
+  private void disableAndForgetOutlines() throws Exception {
+    disable();
+    String schema = ask(cluster, "SELECT nspname FROM pg_namespace WHERE nspname ~ 'subscription'");
+    run(
+        cluster,
+        "UPDATE %s.progress SET memberships = regexp_replace(memberships, ' [^@^#0-9][^ ]*', '', 'g') WHERE name <> ''"
+            .formatted(schema));
   }
 
   private void followArchive(String typeOfV) throws Exception {
