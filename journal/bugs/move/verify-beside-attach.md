@@ -9,3 +9,5 @@
 **Test.** `VerifiedPartitionsTest.aTableThatIsVerifiedWhileItIsBeingAttachedStaysSo` found nothing verified.
 
 **Cost.** Such a command gets `40001` if a table is verified, or drift is reported, before it commits. A retry succeeds.
+
+**Cost,** found by a model tester of this fix: an `ATTACH` gets `40001` if any other table was verified or released meanwhile, since all share one record.

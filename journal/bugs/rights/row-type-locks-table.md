@@ -6,9 +6,10 @@ Found by a model tester of the fixes.
 
 **Cause.** A cast notes a need of `USAGE` on the type, and `RelationLocks` took any need for a use of the table.
 
-**Fix.** That need takes no lock.
+**A failed try** (276d72ae4) let that need take no lock. A model tester of the latest fixes then dropped a column beside a loop over such rows: their fields shifted, and 12 of 20 payments were committed with a wrong amount. The lock is back.
 
-**Open.** `definition-holds-row-type`: a statement that stores such a cast in a view still locks the table. Without that, the view could commit during an `ALTER` that has already rewritten the others, and keep the old fields.
+**Open.** `row-variable-shifts` is the same shift in a variable that no cast has made, and e0207af34 has it too. A value would have to carry its row type's version.
+`definition-holds-row-type` is the wait itself. If a statement that stores such a cast in a view took no lock, the view could commit during an `ALTER` that has already rewritten the others, and keep the old fields.
 
 **Cost.** None.
 

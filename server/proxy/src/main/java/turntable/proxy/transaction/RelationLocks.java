@@ -466,10 +466,9 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     return missing;
   }
 
-  /** A relation that is only named, as by a regclass or a row type, is not locked. */
+  /** A cast to a row type counts, since the rows that it makes hold their fields by position. */
   private static boolean uses(BoundStatement statement, long id) {
-    return statement.uses().stream()
-            .anyMatch(use -> use.relationId() == id && use.privilege() != Privilege.USAGE)
+    return statement.uses().stream().anyMatch(use -> use.relationId() == id)
         || statement.relations().stream().anyMatch(relation -> relation.id() == id);
   }
 
