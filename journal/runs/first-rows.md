@@ -12,22 +12,26 @@ It ran on e4226593b, on 19 cores of a machine whose load average was 50 to 100.
 | `LakeWritersTest.aLinkDoesNotLeadOutOfAFolder` | The command found no majority of the catalog in time. The class took 615 s on two crowded cores. Not traced further. |
 
 Outside CI, `CrowdedPiecesTest` failed once on crowded cores: only 5 of its 12 rounds could be compared. That was not traced.
+At a load average near 100, a case of `counted-calls.txt` once counted five calls for four on engine B. A statement that ran again after a slow engine call would explain it, but that was not shown. It passed on a quiet machine.
 
 ## New testers
 
-Model testers tried each group of fixes on real processes. Their finds are in `bugs/`. Several were regressions of the fixes themselves, in the barrier for views, in detaching a partition, in locks of moved rows, and in memory for short reads.
+Model testers tried each group of fixes on real processes. Their finds are in `bugs/`. Several were regressions of the fixes themselves, in the barrier for views, in detaching a partition, in locks of moved rows, in memory for short reads, and in the lock of a row type.
 
 | Recorded load on e4226593b | Result |
 | --- | --- |
 | Seeds 701 to 713: 571,000 statements and 74,000 write commits, with flips, faults and planned stops | Ten held. 702 drew `0A000` from the tester's mix, and 712 had one refusal after 10.7 s; both histories held. In 705 rows forked, apparently as its mix had writers with and without an advisory lock. The corrected mixes held. |
 | 1,400 writes and 7,000 reads of rows up to 9 MB, against a model | No mismatch |
+| Upgrades from a4f7e0ac and e0207af34, back, up again and `finalize` | Answers and dumps matched, and none of 7,200 inserts failed. |
+| On 39756eb6e: 17,000 random statements on large rows, and 8,200 pipelines, under flips | All matched PostgreSQL. |
 
 **Leads.**
 - Once in 18 trials, two tables lost their locks when two engine nodes stopped together while a third rejoined. Three repeats held.
 - A pipeline of 45 statements of 0.3 s each sometimes gets `40001`, in e0207af34 too.
 - `Writer.recall` once turned a `NoSuchElementException` into `08007`.
 - By reading, `CodingMemory` keeps its turn while it fetches a page, and two long compactions can keep a flush of wide rows waiting.
-- Pieces between nodes of two releases were not tried.
+- By reading, the files of loads that roll back can fill a backup's destination until they expire.
+- A stuck leader of the catalog stays while the other members' disks are nearly full.
 
 ## What the fixes cost
 
