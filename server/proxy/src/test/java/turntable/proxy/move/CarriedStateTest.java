@@ -63,11 +63,11 @@ class CarriedStateTest {
         Arguments.of(
             Portal.class,
             "statement text cursor declaredBinary",
-            "parameters formats cancellation failure started"),
+            "parameters formats cancellation failure started starting"),
         Arguments.of(
             Cursor.class,
             "answer zones scrolling kept position afterLast unsettled",
-            "memory held keptBytes keeps"),
+            "memory held keptBytes keeps reading"),
         Arguments.of(
             AdvisoryLocks.class,
             "locks held",
