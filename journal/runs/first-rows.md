@@ -14,6 +14,10 @@ It ran on e4226593b, on 19 cores of a machine whose load average was 50 to 100.
 Outside CI, `CrowdedPiecesTest` failed once on crowded cores: only 5 of its 12 rounds could be compared. That was not traced.
 At a load average near 100, a case of `counted-calls.txt` once counted five calls for four on engine B. A statement that ran again after a slow engine call would explain it, but that was not shown. It passed on a quiet machine.
 
+## The second full CI
+
+It ran on 001242a46 in a fresh clone. `CarriedStateTest` lacked two flags of a running cursor, and `ModuleDependenciesTest` found a new cycle between the packages of views and tables. Both were mended afterwards.
+
 ## New testers
 
 Model testers tried each group of fixes on real processes. Their finds are in `bugs/`. Several were regressions of the fixes themselves, in the barrier for views, in detaching a partition, in locks of moved rows, in memory for short reads, and in the lock of a row type.
@@ -50,6 +54,11 @@ Each build ran three times, in turns, on a machine that ran nothing else. No run
 | The same, through flips | 973; 806; 930 | 1,028; 758; 788 |
 
 Steady untidy payments lose about 10%. A likely cause is that [a piece keeps what it has read](../bugs/transactions/piece-reads-no-version.md) until its outcome.
+
+The main job ran with 2,000 tables and 500,000 rows, at 2,500 statements/s. Only two runs of e0207af34 and one of 39756eb6e ended within the limit of 170 s, which was too tight: the host withheld 600 to 1,400 s of processor time from the others. Their output was lost, so nothing is known of their answers.
+In those three, no answer was wrong or refused. The short statements' p99 was 5.2 and 5.4 ms against 5.8 before the move, and 5.9 and 5.8 against 5.6 during it.
+
+TPC-H at scale 0.1 gave PostgreSQL's answers. The sums of each query's best time on engine B were 736, 771 and 644 ms against 782, 524 and 556. On engine A they were 427 and 317 (one run was cut off) against 422, 324 and 311.
 
 The worst gap is in [the actions of foreign keys](../decisions/key-turns.md). A model tester deleted 2,000 parents of 50,000 children, on three busy cores:
 

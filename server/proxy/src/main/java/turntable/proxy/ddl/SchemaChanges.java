@@ -23,6 +23,7 @@ import turntable.proxy.ddl.table.MaterializedViews;
 import turntable.proxy.ddl.table.NewTables;
 import turntable.proxy.ddl.table.PartitionUpkeep;
 import turntable.proxy.ddl.table.Partitions;
+import turntable.proxy.ddl.table.RowMakers;
 import turntable.proxy.ddl.table.Targets;
 import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.proxy.ddl.type.Domains;
@@ -72,7 +73,7 @@ public final class SchemaChanges {
       }
       case CreateTableAs create -> new NewTables(editor).createAs(create);
       case CreateView create -> {
-        new Views(editor).create(create);
+        new Views(editor).create(create, (view, count) -> RowMakers.addFields(view, count, editor));
         yield "CREATE VIEW";
       }
       case CreateIndex create -> {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
@@ -15,7 +16,6 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.proxy.ddl.option.ViewOptions;
-import turntable.proxy.ddl.table.RowMakers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -108,7 +108,8 @@ public final class Views {
     return columns;
   }
 
-  public void create(CreateView create) {
+  /** {@code addFields} widens the stored rows of a replaced view's type by so many fields. */
+  public void create(CreateView create, ObjIntConsumer<Item> addFields) {
     BoundStatement query = bind(create.query().tree());
     if (create.columns().size() > query.results().size()) {
       throw new SqlException(
@@ -129,7 +130,7 @@ public final class Views {
       editor.createRelation(
           schema.id(), create.name().name(), view, editor.rights().roleId(), List.of());
     } else {
-      replace(Editor.ofKind(old, Entry.Kind.VIEW), view, query);
+      replace(Editor.ofKind(old, Entry.Kind.VIEW), view, query, addFields);
     }
   }
 
@@ -200,7 +201,8 @@ public final class Views {
         tree, columns, Stream.concat(resolved.dependencies().stream(), inConstants).toList(), null);
   }
 
-  private void replace(Item old, Definition.View view, BoundStatement query) {
+  private void replace(
+      Item old, Definition.View view, BoundStatement query, ObjIntConsumer<Item> addFields) {
     editor.rights().requireOwner(old);
     editor.workspace().lock(old);
     if (query.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
@@ -228,7 +230,7 @@ public final class Views {
           SqlState.INVALID_TABLE_DEFINITION, "cannot change collation of a view column");
     }
     if (view.columns().size() > before.size()) {
-      RowMakers.addFields(old, view.columns().size() - before.size(), editor);
+      addFields.accept(old, view.columns().size() - before.size());
     }
     editor.replace(editor.get(old.id()), old.rel().with(view));
   }
